@@ -23,7 +23,9 @@ linters:
     - wastedassign
   settings:
     staticcheck:
-      dot-import-whitelist: [github.com/keelhaul/keelhaul/internal/consensus/protocol] # in package consensus
+      dot-import-whitelist:
+        - github.com/keelhaul/keelhaul/internal/consensus/protocol # in package consensus
+        - github.com/keelhaul/keelhaul/internal/kv/kvapi # in package kv
       checks: [all, -QF*] # the quick fixes are matters of taste
     gocritic:
       disabled-checks: [appendAssign] # buffers are reused that way on purpose
@@ -40,12 +42,17 @@ linters:
     depguard:
       rules:
         simulated:
-          files: ["**/internal/{consensus,consensus/protocol,kv,replica,replica/pace}/*.go", "**/internal/storage/{checkpoint,checkpoint/blobs,checkpoint/slotmap,merkle,wal}/*.go", "!$test"]
+          files: ["**/internal/{consensus,consensus/protocol,kv,kv/kvapi,replica,replica/pace}/*.go", "**/internal/storage/{checkpoint,checkpoint/blobs,checkpoint/slotmap,merkle,wal}/*.go", "!$test"]
           deny:
             - { pkg: os$, desc: the simulator runs this code; use internal/storage/disk }
             - { pkg: net, desc: the simulator runs this code; return a message to be sent }
             - { pkg: crypto/rand, desc: one seed must give one run }
             - { pkg: go.etcd.io, desc: etcd's types stay at the edge }
+        storeless:
+          files: ["**/internal/frontend/**", "**/internal/kv/*/*.go", "!**/{backendtest,nativetest}/*", "!$test"]
+          deny:
+            - { pkg: github.com/keelhaul/keelhaul/internal/kv$, desc: a front end needs no store; use kv/kvapi }
+            - { pkg: github.com/keelhaul/keelhaul/internal/storage/merkle, desc: a front end needs no store }
         shipped:
           files: ["**/cmd/keelhaul/**", "**/client/**", "**/internal/**", "!**/internal/lab/**", "!$test"]
           deny:

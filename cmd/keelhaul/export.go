@@ -16,8 +16,8 @@ import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
-	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/kv/backup"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/server"
 )
@@ -133,7 +133,7 @@ func (f *exportFlags) exportRequests(command *cobra.Command, files *replica.Conf
 func holdRestore(records []protocol.Record) bool {
 	for _, record := range records {
 		for _, batch := range record.Bodies {
-			if earlier, last := kv.Restores(batch.Data); earlier || last && record.Epoch != records[len(records)-1].Epoch {
+			if earlier, last := kvapi.Restores(batch.Data); earlier || last && record.Epoch != records[len(records)-1].Epoch {
 				return true
 			}
 		}
@@ -194,7 +194,7 @@ func printRequests(to io.Writer, records []protocol.Record, state *replica.Repla
 	for _, record := range records {
 		count := 0
 		for _, batch := range record.Bodies {
-			for request := range kv.Writes(batch.Data) {
+			for request := range kvapi.Writes(batch.Data) {
 				if count++; state.Refused(record.Hash, count-1) {
 					continue
 				}

@@ -13,7 +13,7 @@ import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
-	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
@@ -23,7 +23,7 @@ func TestExportShowsEachWriteOnce(t *testing.T) {
 	renew := pb.WrapRequest(&pb.Request{Op: &pb.Request_LeaseRenew{LeaseRenew: &pb.LeaseRenewRequest{Id: 1}}})
 	var data []byte
 	for _, wrapped := range [][]byte{renew, add, []byte("rot"), add} {
-		data = kv.AppendRequest(data, wrapped)
+		data = kvapi.AppendRequest(data, wrapped)
 	}
 	records := []protocol.Record{{Entry: protocol.Entry{Position: 4}, Bodies: []protocol.Batch{{Data: data}}}}
 	var out strings.Builder
@@ -99,8 +99,8 @@ func TestExportLeavesOutRefusedWrites(t *testing.T) {
 	add := pb.WrapRequest(&pb.Request{Op: &pb.Request_Add{Add: &pb.AddRequest{Key: []byte("meter")}}})
 	orphan := pb.WrapRequest(&pb.Request{Op: &pb.Request_Put{Put: &pb.PutRequest{Key: []byte("orphan"), Lease: 7}}})
 	var data []byte
-	for _, wrapped := range [][]byte{kv.WithLabel(audit, label), add, kv.WithLabel(orphan, label), kv.WithLabel(add, label)} {
-		data = kv.AppendRequest(data, wrapped)
+	for _, wrapped := range [][]byte{kvapi.WithLabel(audit, label), add, kvapi.WithLabel(orphan, label), kvapi.WithLabel(add, label)} {
+		data = kvapi.AppendRequest(data, wrapped)
 	}
 	batch := protocol.Batch{Data: data}
 	batch.SetHash()
@@ -112,7 +112,7 @@ func TestExportLeavesOutRefusedWrites(t *testing.T) {
 
 func TestAListOfWritesThatLacksARestoreFails(t *testing.T) {
 	begin := &pb.RestoreRequest{Id: 1, Step: &pb.RestoreRequest_Begin{Begin: &pb.Summary{Epoch: 1, Index: 1}}}
-	data := kv.AppendRequest(nil, pb.WrapRequest(&pb.Request{Op: &pb.Request_Restore{Restore: begin}}))
+	data := kvapi.AppendRequest(nil, pb.WrapRequest(&pb.Request{Op: &pb.Request_Restore{Restore: begin}}))
 	batch := protocol.Batch{Data: data}
 	batch.SetHash()
 	if _, _, err := exported(t, 2, []uint64{2}, nil, batch); !strings.Contains(fmt.Sprint(err), "a restore or an import") {
@@ -122,7 +122,7 @@ func TestAListOfWritesThatLacksARestoreFails(t *testing.T) {
 
 func TestALateCopyOfARestoresLastStepIsNoRestore(t *testing.T) {
 	last := &pb.RestoreRequest{Id: 1, Step: &pb.RestoreRequest_Page{Page: &pb.Page{Summary: &pb.Summary{Epoch: 1, Index: 1}}}}
-	data := kv.AppendRequest(nil, pb.WrapRequest(&pb.Request{Op: &pb.Request_Restore{Restore: last}}))
+	data := kvapi.AppendRequest(nil, pb.WrapRequest(&pb.Request{Op: &pb.Request_Restore{Restore: last}}))
 	records := []protocol.Record{{Entry: protocol.Entry{Epoch: 2}, Bodies: []protocol.Batch{{Data: data}}}, {Entry: protocol.Entry{Epoch: 3}}}
 	if holdRestore(records[:1]) || !holdRestore(records) {
 		t.Error("it should count only if an epoch follows it")

@@ -12,7 +12,7 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/client"
-	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 func auditEnableCommand() *cobra.Command {
@@ -46,7 +46,7 @@ nothing is audited at first. If the prefix has a trail, only the limits that you
 		return r.setAudit(request)
 	})
 	command.Flags().DurationVar(&keep, "keep", 90*24*time.Hour, "drop records that are older")
-	command.Flags().StringVar(&maxSize, "max-size", size(kv.DefaultTrailBytes), "drop the oldest records beyond this `size`, which each replica holds in memory")
+	command.Flags().StringVar(&maxSize, "max-size", size(kvapi.DefaultTrailBytes), "drop the oldest records beyond this `size`, which each replica holds in memory")
 	return command
 }
 

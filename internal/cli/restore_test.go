@@ -11,8 +11,8 @@ import (
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi/nativetest"
-	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/kv/backup"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // overtaken has the key "live" written just before the first step of a restore, or a put that has no guard.
@@ -84,7 +84,7 @@ func TestTheLargestValueOfAPrefixSparesAKeyThatHasJustGotALease(t *testing.T) {
 	granted, err := c.Do(t.Context(), client.GrantLease(time.Hour))
 	g.Set(nativetest.Faults{Instead: overtaken{g.Backend, int64(granted.Lease)}})
 	writer := differenceWriter{run: &run{Client: c, ctx: t.Context()}, replace: true}
-	if err = errors.Join(err, writer.add(difference{actionCreate, "live", make([]byte, kv.MaxRequestBytes-14)})); err != nil { // the very largest
+	if err = errors.Join(err, writer.add(difference{actionCreate, "live", make([]byte, kvapi.MaxRequestBytes-14)})); err != nil { // the very largest
 		t.Fatal(err)
 	}
 	refusal := writer.flush()

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // The quota, the leases, the sessions and the sessions' memory are pools that all
@@ -40,10 +41,10 @@ func (k *accountKeeper) clear() { k.drop(accounts.all()) }
 
 func (k *accountKeeper) of(owner Owner) (a account) {
 	row, _ := k.store.Get(k.key(accounts, nil, int64(owner)))
-	in := reader{rest: row}
-	a.dataBytes, a.leases, a.repaidAt = in.number(), in.number(), in.number()
-	if in.number() == k.meta.epoch {
-		a.sessions = sessionAccount{in.number(), in.number(), hand{id: in.number(), idle: in.number()}}
+	in := Reader{Rest: row}
+	a.dataBytes, a.leases, a.repaidAt = in.Number(), in.Number(), in.Number()
+	if in.Number() == k.meta.epoch {
+		a.sessions = sessionAccount{in.Number(), in.Number(), hand{id: in.Number(), idle: in.Number()}}
 	}
 	return a
 }
@@ -54,9 +55,9 @@ func (k *accountKeeper) save(owner Owner, a account) {
 		a.repaidAt = 0
 	}
 	var buffer [80]byte
-	row := appendNumbers(buffer[:0], max(a.dataBytes, 0), max(a.leases, 0), a.repaidAt)
+	row := AppendNumbers(buffer[:0], max(a.dataBytes, 0), max(a.leases, 0), a.repaidAt)
 	if s.count > 0 {
-		row = appendNumbers(row, k.meta.epoch, s.count, max(s.bytes, 0), s.hand.id, s.hand.idle)
+		row = AppendNumbers(row, k.meta.epoch, s.count, max(s.bytes, 0), s.hand.id, s.hand.idle)
 	} else if a.dataBytes <= 0 && a.leases <= 0 && a.repaidAt == 0 {
 		k.store.Delete(key)
 		return
@@ -79,22 +80,22 @@ func (k *accountKeeper) add(owner Owner, change account) {
 }
 
 // countRecords updates the totals and the accounts for a key whose record is replaced.
-func (k *accountKeeper) countRecords(key []byte, before, after *record) {
+func (k *accountKeeper) countRecords(key []byte, before, after *Record) {
 	k.meta.count(key, before, -1)
 	k.meta.count(key, after, +1)
-	if before.owner == after.owner {
-		k.add(after.owner, account{dataBytes: after.size(key) - before.size(key)})
+	if before.Owner == after.Owner {
+		k.add(after.Owner, account{dataBytes: after.Size(key) - before.Size(key)})
 		return
 	}
-	k.add(before.owner, account{dataBytes: -before.size(key)})
-	k.add(after.owner, account{dataBytes: after.size(key)})
+	k.add(before.Owner, account{dataBytes: -before.Size(key)})
+	k.add(after.Owner, account{dataBytes: after.Size(key)})
 }
 
 // countLease updates the totals and an account for a lease that starts (+1) or ends (-1).
 func (k *accountKeeper) countLease(owner Owner, sign int64) {
 	k.meta.leases += sign
-	k.meta.dataBytes += sign * keyOverhead
-	k.add(owner.limited(), account{dataBytes: sign * keyOverhead, leases: sign})
+	k.meta.dataBytes += sign * KeyOverhead
+	k.add(owner.Limited(), account{dataBytes: sign * KeyOverhead, leases: sign})
 }
 
 // requireRoom fails the request unless the client may add so many bytes and leases to

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // takeAll repeats a request until it is refused for lack of room, and returns how often it worked.
@@ -27,7 +28,7 @@ func TestLimitedNameGetsHalfOfWhatOthersLeave(t *testing.T) {
 				if pool == "leases" {
 					return grant(0, 60)
 				}
-				return put(fmt.Sprintf("%d/%02d", n, i), strings.Repeat("v", 100-4-keyOverhead))
+				return put(fmt.Sprintf("%d/%02d", n, i), strings.Repeat("v", 100-4-KeyOverhead))
 			}))
 		}
 		if fmt.Sprint(got) != "[32 16 8 8]" {
@@ -89,10 +90,10 @@ func (r rig) checkAccounts() map[Owner]int64 {
 		return true
 	}
 	r.tx.scan(records.all(), func(key, row []byte) bool {
-		found := decodeRecord(row)
-		return count(found.owner, amounts{dataBytes: int64(keyOverhead + len(key) - 1 + len(found.value))})
+		found := DecodeRecord(row)
+		return count(found.Owner, amounts{dataBytes: int64(KeyOverhead + len(key) - 1 + len(found.Value))})
 	})
-	r.leases.each(0, func(_ int64, l lease) bool { return count(l.owner, amounts{dataBytes: keyOverhead, leases: 1}) })
+	r.leases.each(0, func(_ int64, l lease) bool { return count(l.owner, amounts{dataBytes: KeyOverhead, leases: 1}) })
 	r.sessions.each(sessions.under(r.tx.meta.epoch), func(s session) bool { return count(s.owner, amounts{sessions: 1, sessionBytes: s.bytes() &^ 255}) })
 	for _, key := range r.collect(accounts, func(_, _ []byte) bool { return true }) {
 		if a := r.accounts.of(Owner(lastNumber(key))); a.dataBytes+a.leases+a.sessions.count != 0 {

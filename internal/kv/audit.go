@@ -6,15 +6,14 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/timeline"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // The limits of audit trails. Each trail has room of its own, outside the quota.
 const (
 	maxTrails, maxAuditedPrefix   = 16, 256
 	minTrailBytes, maxTrailsBytes = 1 << 20, 1 << 30
-	// DefaultTrailBytes holds about half a million changes of short values.
-	DefaultTrailBytes            = 64 << 20
-	minKeepMillis, maxKeepMillis = 1000, 100 * 365 * 24 * 3600 * 1000
+	minKeepMillis, maxKeepMillis  = 1000, 100 * 365 * 24 * 3600 * 1000
 	// auditedValueBytes is how much of a value a record keeps.
 	auditedValueBytes = 1 << 10
 )
@@ -36,7 +35,7 @@ func (a *auditor) begin() { a.label, a.loaded = nil, nil }
 
 // takeLabel returns a request of a batch without its label, which holds until the next.
 func (a *auditor) takeLabel(request []byte) (rest []byte) {
-	a.label, rest = splitLabel(request)
+	a.label, rest = SplitLabel(request)
 	return rest
 }
 
@@ -102,32 +101,32 @@ func (a *auditor) admitsRevocation(lease int64) bool {
 }
 
 // record takes the changes of the revision that has just been made.
-func (a *auditor) record(changes []change) {
+func (a *auditor) record(changes []Change) {
 	if a.label != nil && a.meta.audited {
 		a.aside(int64(len(changes)), func() { a.appendChanges(changes) })
 	}
 }
 
-func (a *auditor) appendChanges(changes []change) {
+func (a *auditor) appendChanges(changes []Change) {
 	for _, c := range changes {
-		t := a.trailOf(c.key)
+		t := a.trailOf(c.Key)
 		if !isRecording(t) {
 			continue
 		}
-		before, after := decodeRecord(c.before), decodeRecord(c.after)
-		r := &pb.AuditRecord{Label: a.stamp(t, a.meta.index), Old: auditValue(&before), New: auditValue(&after), Lease: after.lease}
-		if !after.live() {
-			r.Kind, r.Lease = a.request.deletion, before.lease
+		before, after := DecodeRecord(c.Before), DecodeRecord(c.After)
+		r := &pb.AuditRecord{Label: a.stamp(t, a.meta.index), Old: auditValue(&before), New: auditValue(&after), Lease: after.Lease}
+		if !after.Live() {
+			r.Kind, r.Lease = a.request.deletion, before.Lease
 		}
 		if e := a.request.ending; e != nil {
-			if r.Index = uint64(e.next.revision); e.cause != nil {
+			if r.Index = uint64(e.next.Revision); e.cause != nil {
 				r.Kind, r.Label.Name, r.Label.Address = e.cause.kind, e.cause.name, e.cause.address
 			}
 		}
-		if a.approximate() && before.hasNoValue() {
+		if a.approximate() && hasNoValue(&before) {
 			r.Old = &pb.AuditValue{Size: -1}
 		}
-		a.append(t, c.key, r)
+		a.append(t, c.Key, r)
 	}
 	a.save()
 }
@@ -147,11 +146,11 @@ func (a *auditor) stamp(t *pb.AuditTrail, index int64) *pb.AuditLabel {
 	return stamp
 }
 
-func auditValue(r *record) *pb.AuditValue {
-	if !r.live() {
+func auditValue(r *Record) *pb.AuditValue {
+	if !r.Live() {
 		return nil
 	}
-	return &pb.AuditValue{Head: r.value[:min(len(r.value), auditedValueBytes)], Size: int64(len(r.value))}
+	return &pb.AuditValue{Head: r.Value[:min(len(r.Value), auditedValueBytes)], Size: int64(len(r.Value))}
 }
 
 // between makes a record for a span of time.
@@ -248,4 +247,21 @@ func (a *auditor) openEpoch(e *pb.Epoch, whole bool) {
 		}
 		a.save()
 	})
+}
+
+// now returns nil unless the time is needed, and known.
+func (a *auditor) now() *pb.AuditLabel {
+	if !a.meta.audited || a.host.Time == nil {
+		return nil
+	}
+	return a.host.Time()
+}
+
+// timed labels this replica's votes to end leases, since nobody reads their response.
+func (a *auditor) timed(votes []byte) []byte {
+	if now := a.now(); now != nil {
+		now.Index = uint64(a.meta.index)
+		return WithLabel(votes, now)
+	}
+	return votes
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 const (
@@ -26,7 +27,7 @@ type auditRow struct {
 func rowCost(key, row []byte) int64 { return int64(len(key) + len(row)) }
 
 func rowsOf(prefix []byte) span {
-	from := append(auditRecords.append(nil), appendBytes(nil, prefix)...)
+	from := append(auditRecords.append(nil), AppendBytes(nil, prefix)...)
 	return span{from, afterPrefix(from)}
 }
 
@@ -37,17 +38,17 @@ func rowKey(prefix []byte, number int64) []byte {
 // each visits a trail's rows from a number on.
 func (a *auditor) each(t *pb.AuditTrail, from int64, visit func(auditRow) bool) {
 	a.scan(span{rowKey(t.Prefix, from), rowsOf(t.Prefix).to}, func(key, row []byte) bool {
-		in := reader{rest: row}
-		earliest, doubt, changed := in.number(), in.number(), in.bytes()
-		return visit(auditRow{earliest, earliest + doubt, changed, in.rest, lastNumber(key), rowCost(key, row)})
+		in := Reader{Rest: row}
+		earliest, doubt, changed := in.Number(), in.Number(), in.Bytes()
+		return visit(auditRow{earliest, earliest + doubt, changed, in.Rest, lastNumber(key), rowCost(key, row)})
 	})
 }
 
 func (a *auditor) append(t *pb.AuditTrail, changed []byte, r *pb.AuditRecord) {
 	r.Epoch, r.Index = uint64(a.meta.epoch), cmp.Or(r.Index, uint64(a.meta.index))
 	rest, _ := r.MarshalVT()
-	head := appendNumbers(reuse(a.rowBuffer), r.Label.Earliest(), r.Label.Latest()-r.Label.Earliest())
-	a.rowBuffer = append(appendBytes(head, changed), rest...)
+	head := AppendNumbers(reuse(a.rowBuffer), r.Label.Earliest(), r.Label.Latest()-r.Label.Earliest())
+	a.rowBuffer = append(AppendBytes(head, changed), rest...)
 	t.Appended++
 	key := rowKey(t.Prefix, t.Appended)
 	a.store.Put(key, a.rowBuffer)
@@ -98,7 +99,7 @@ func (a *auditor) read(r *pb.AuditRequest) *pb.AuditResponse {
 			return false
 		}
 		scanned += row.cost
-		if !inTime(row.earliest, row.latest) || len(row.key) > 0 && !inRange(row.key, r.Key, r.RangeEnd) {
+		if !inTime(row.earliest, row.latest) || len(row.key) > 0 && !InRange(row.key, r.Key, r.RangeEnd) {
 			return a.withinLimit()
 		}
 		found := &pb.AuditRecord{Key: a.keep(row.key)}
@@ -122,10 +123,10 @@ func (a *auditor) recount() {
 		t.Bytes = 0
 	}
 	a.scan(auditRecords.all(), func(key, row []byte) bool {
-		in := reader{rest: key[1:]}
-		prefix := in.bytes()
+		in := Reader{Rest: key[1:]}
+		prefix := in.Bytes()
 		t := a.trailOf(prefix)
-		if len(in.rest) != 8 || t == nil && len(a.loaded.Trails) >= maxTrails {
+		if len(in.Rest) != 8 || t == nil && len(a.loaded.Trails) >= maxTrails {
 			return true
 		}
 		if t == nil {

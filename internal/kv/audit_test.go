@@ -10,6 +10,7 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 const hour = 3600_000
@@ -383,7 +384,7 @@ func FuzzTrails(f *testing.F) {
 		for range 2 {
 			r.Read(encoded(auditOf("s/7", "", 0, 0)))
 			vote, _, _ := r.Propose(0, Settings{})
-			odd := AppendRequest(nil, withPreface(labelTag, bytes.Clone(row), encoded(put("s/7", "b"))))
+			odd := AppendRequest(nil, WithPreface(LabelTag, bytes.Clone(row), encoded(put("s/7", "b"))))
 			r.Apply([]Batch{{Data: vote}, {Data: odd}, labelled(enable("t/"), "root", 20), labelled(disable("t/", true), "root", 30)}, 0)
 			r.tx.store.Delete(EpochKey())
 			r.Reset(Reset{Epoch: 9, Index: horizon / 2, Horizon: horizon})
@@ -420,9 +421,9 @@ func BenchmarkAudit(b *testing.B) {
 					r.tx.store.Root()
 					took[side] += float64(time.Since(began))
 					for i, responses := range outcome.Responses {
-						for by, wrapped := range requests(plain[i].Data) {
+						for by, wrapped := range Requests(plain[i].Data) {
 							if writes += float64(1 - side); WantsLabel(responses[0], wrapped) {
-								again[side], repeats = by.append(again[side], WithLabel(wrapped, label)), repeats+1
+								again[side], repeats = by.Append(again[side], WithLabel(wrapped, label)), repeats+1
 							}
 							responses = responses[1:]
 						}

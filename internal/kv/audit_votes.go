@@ -5,6 +5,7 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // A record is dropped for its age only at a time that a majority has voted for, so no one replica's clock or memory can erase it.
@@ -55,7 +56,7 @@ func (a *auditor) appendVote(data []byte, seat int) []byte {
 	if !needed {
 		return data
 	}
-	return byOperator.append(data, WithLabel(nil, label))
+	return ByOperator.Append(data, WithLabel(nil, label))
 }
 
 func (a *auditor) countVote(seat int) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // A backup pins no state, so a slow or dead reader costs little memory. Each page is
@@ -37,7 +38,7 @@ func (b *backupReader) page(r *pb.BackupRequest) *pb.BackupResponse {
 		return new(pb.BackupResponse)
 	}
 	var dropped []changedKey
-	start, known := moment{r.Revision, r.Step}, len(r.Key) == 0 || r.Revision >= b.meta.compacted
+	start, known := Moment{Revision: r.Revision, Step: r.Step}, len(r.Key) == 0 || r.Revision >= b.meta.compacted
 	if !known {
 		dropped, known = b.history.overtaken.since(start, &b.meta)
 		b.store.Charge(int64(len(b.history.overtaken.changes)))
@@ -52,16 +53,16 @@ func (b *backupReader) page(r *pb.BackupRequest) *pb.BackupResponse {
 	}
 	b.history.overtaken.expectPage(&b.meta)
 	page, room := new(pb.Page), max(b.limits.ResponseBytes/backupShare, 1)
-	take := func(key []byte, found record) {
+	take := func(key []byte, found Record) {
 		kv := &pb.KeyValue{}
-		if found.live() {
-			kv = found.keyValue(nil)
-			kv.Value, kv.Owner = b.keep(found.value), uint64(found.owner)
+		if found.Live() {
+			kv = found.KeyValue(nil)
+			kv.Value, kv.Owner = b.keep(found.Value), uint64(found.Owner)
 		}
 		kv.Key = b.keep(key)
 		kv.QueuedAt = b.keys.queuedAt(kv)
 		page.Kvs = append(page.Kvs, kv)
-		room -= int64(keyOverhead + len(key) + len(kv.Value))
+		room -= int64(KeyOverhead + len(key) + len(kv.Value))
 	}
 
 	next := &pb.BackupRequest{Epoch: uint64(b.meta.epoch), Key: r.Key, Revision: b.meta.index + 1}
@@ -70,14 +71,14 @@ func (b *backupReader) page(r *pb.BackupRequest) *pb.BackupResponse {
 		scanned, taken := 0, map[string]bool{}
 		b.history.eachChangeFrom(start, dropped, func(changed historyItem) bool {
 			// A page may end inside a revision, which can have millions of changes.
-			if scanned > 0 && start.before(changed.at) && (room <= 0 || scanned >= historyScanBytes || b.requestWork() > b.limits.sliceWork()) {
-				next.Revision, next.Step = changed.at.revision, changed.at.step
+			if scanned > 0 && start.Before(changed.at) && (room <= 0 || scanned >= historyScanBytes || b.requestWork() > b.limits.sliceWork()) {
+				next.Revision, next.Step = changed.at.Revision, changed.at.Step
 				return false
 			}
-			scanned += keyOverhead + len(changed.key) + len(changed.before)
+			scanned += KeyOverhead + len(changed.key) + len(changed.before)
 			if bytes.Compare(changed.key, r.Key) < 0 && !taken[string(changed.key)] {
 				// A key that has changed again waits for that item.
-				if found := b.keys.current(changed.key); found.written.revision <= changed.at.revision {
+				if found := b.keys.current(changed.key); found.Written.Revision <= changed.at.Revision {
 					taken[string(changed.key)] = true
 					take(changed.key, found)
 				}
@@ -96,7 +97,7 @@ func (b *backupReader) page(r *pb.BackupRequest) *pb.BackupResponse {
 			next.Key = b.keep(stored[1:])
 			return false
 		}
-		take(stored[1:], decodeRecord(encoded))
+		take(stored[1:], DecodeRecord(encoded))
 		return true
 	})
 	if len(next.Key) > 0 {
@@ -121,7 +122,7 @@ func (b *backupReader) allProducers() (all []*pb.SavedProducer) {
 	b.producers.each(producers.all(), func(p *pb.SavedProducer) bool {
 		p.Name, p.RequestChecksum, p.Response = b.keep(p.Name), b.keep(p.RequestChecksum), b.keep(p.Response)
 		all = append(all, p)
-		return b.reserve(int(ProducerBytes(p)) - keyOverhead)
+		return b.reserve(int(ProducerBytes(p)) - KeyOverhead)
 	})
 	return all
 }

@@ -11,6 +11,7 @@ import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/base/slow"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 func backupOf(r *pb.BackupRequest) *pb.Request { return &pb.Request{Op: &pb.Request_Backup{Backup: r}} }
@@ -122,7 +123,7 @@ func TestRestoreThatGoesWrongSaysSoAndCostsNothing(t *testing.T) {
 	for name, spoil := range map[string]func(rig){
 		"a page is missing":   func(r rig) { r.must(load(1, &pb.Page{Summary: summary})) },
 		"a lease is missing":  func(r rig) { r.must(load(1, &pb.Page{Kvs: key(7), Summary: summary})) },
-		"its lease is forged": func(r rig) { r.leases.save(restoreLease, lease{ttl: maxTTL}) },
+		"its lease is forged": func(r rig) { r.leases.save(RestoreLease, lease{ttl: MaxTTL}) },
 		"it is taken over, and left": func(r rig) {
 			r.must(load(1, &pb.Page{Kvs: key(0)}), begin(2, summary))
 			r.expect(load(1, &pb.Page{Summary: summary}), "RESTORE_ENDED")
@@ -175,7 +176,7 @@ func TestGroupTakesItsOwnBackupWithLittleMemory(t *testing.T) {
 }
 
 func TestGroupWithAFullQuotaTakesItsOwnBackup(t *testing.T) {
-	r := newRig(t, Limits{QuotaBytes: 2*keyOverhead + 1})
+	r := newRig(t, Limits{QuotaBytes: 2*KeyOverhead + 1})
 	r.must(grant(7, 60), &pb.PutRequest{Key: text("k"), Lease: 7})
 	pages, summary := r.backUp(func() {})
 	r.must(begin(1, summary), load(1, &pb.Page{Kvs: pages[0].Kvs, Leases: pages[0].Leases}), load(1, &pb.Page{Summary: summary}))

@@ -11,6 +11,7 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/heap"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
@@ -48,10 +49,10 @@ func newRegion(b *testing.B) *region {
 	var encoded []byte
 	for i := range *benchRecords {
 		r.tx.meta.index++
-		loaded := record{written: moment{revision: r.tx.meta.index}, created: r.tx.meta.index, version: 1, owner: ownerOf(i), value: r.value}
-		encoded = append(loaded.appendHead(encoded[:0]), r.value...)
-		loaded.encoded = encoded
-		r.Machine.keys.replace(recordKey(i), &record{}, &loaded)
+		loaded := Record{Written: Moment{Revision: r.tx.meta.index}, Created: r.tx.meta.index, Version: 1, Owner: ownerOf(i), Value: r.value}
+		encoded = append(loaded.AppendHead(encoded[:0]), r.value...)
+		loaded.Encoded = encoded
+		r.Machine.keys.replace(recordKey(i), &Record{}, &loaded)
 		r.revisions = append(r.revisions, r.tx.meta.index)
 	}
 	r.tx.meta.compacted = r.tx.meta.index
@@ -129,7 +130,7 @@ func (r *region) entry(x mix, index *int64) (batches []Batch) {
 		batches = append(batches, batch)
 	}
 	if *benchLimited { // time must pass, or the busiest name runs out of budget
-		batches[0].Data = byClock.append(batches[0].Data, appendNumbers(nil, 1))
+		batches[0].Data = ByClock.Append(batches[0].Data, AppendNumbers(nil, 1))
 	}
 	return batches
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // pass lets time pass in ticks, and applies the replica's votes and claims.
@@ -146,7 +147,7 @@ func TestNonsenseDebtsEnd(t *testing.T) {
 		r, alice := newRig(t, Limits{}), OwnerOf("alice")
 		r.begin()
 		r.tx.meta.allRepaidAt = nonsense
-		r.tx.store.Put(accounts.append(nil, int64(alice)), appendNumbers(nil, 1, 0, nonsense))
+		r.tx.store.Put(accounts.append(nil, int64(alice)), AppendNumbers(nil, 1, 0, nonsense))
 		r.tx.saveMeta()
 		r.budget.readDebts[alice] = readDebt{time.Duration(nonsense), nonsense, nonsense}
 		r.pass(maxDebt + time.Second)

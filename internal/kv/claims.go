@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 const (
@@ -64,13 +65,13 @@ func (w *leaseWatch) claim() (data []byte) {
 		t.counted = 0
 		return nil
 	}
-	claim := appendNumbers(nil, w.meta.epoch)
+	claim := AppendNumbers(nil, w.meta.epoch)
 	for _, watch := range t.stopwatches {
-		claim = appendNumbers(claim, watch.last, watch.age.Milliseconds())
+		claim = AppendNumbers(claim, watch.last, watch.age.Milliseconds())
 	}
 	copy(t.sent[1:], t.sent[:])
 	t.sinceClaim, t.sent[0] = 0, checksum.OfBytes(claim)
-	return byClock.append(nil, append(appendNumbers(nil, clockTag, t.uptime(w.host.Clock).Milliseconds(), clockTag), claim...))
+	return ByClock.Append(nil, append(AppendNumbers(nil, clockTag, t.uptime(w.host.Clock).Milliseconds(), clockTag), claim...))
 }
 
 // clockTag begins a claim of format 5, and its replica's clock follows. From format 7 on, it follows the clock too.
@@ -83,9 +84,9 @@ func cutClock(encoded []byte) (clock time.Duration, claim []byte, tags int) {
 	if !found {
 		return 0, claim, 0
 	}
-	in := reader{rest: claim}
-	clock = time.Duration(in.number()) * time.Millisecond
-	if claim, found = bytes.CutPrefix(in.rest, []byte{clockTag}); !found {
+	in := Reader{Rest: claim}
+	clock = time.Duration(in.Number()) * time.Millisecond
+	if claim, found = bytes.CutPrefix(in.Rest, []byte{clockTag}); !found {
 		return clock, claim, 1
 	}
 	return clock, claim, 2

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // outage lets time pass while nothing is ordered, and returns the votes and claims that wait.
@@ -30,11 +31,11 @@ func TestAnOutageDoesNotCountAgainstALease(t *testing.T) {
 }
 
 func TestOnlyTheStartOfAnOutageCountsAgainstALease(t *testing.T) {
-	const ttl = minTTL * time.Second
+	const ttl = MinTTL * time.Second
 	for phase := time.Duration(0); phase < claimInterval; phase += tick {
 		g := newGroup(t, 3)
 		g.run(phase)
-		g.apply(batchOf(&pb.LeaseRevokeRequest{Id: 7}, grant(8, minTTL), leased("lock", 8)))
+		g.apply(batchOf(&pb.LeaseRevokeRequest{Id: 7}, grant(8, MinTTL), leased("lock", 8)))
 		g.run(ttl / 3) // its holder is about to renew it
 		g.apply(g.outage(1500 * time.Millisecond)...)
 		g.endsAfter(ttl*2/3-claimCredit, claimInterval+3*tick)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // conditional runs a TxnRequest. It takes etcd's three passes, so that it gives etcd's errors: choose every
@@ -33,15 +34,15 @@ func (o *operations) sizeOfChanges(r *pb.TxnRequest, chosen *pb.TxnResponse) (si
 		switch op := op.Op.(type) {
 		case *pb.Op_Put:
 			size += changeSize(op.Put.Key, nil, op.Put.Value)
-			o.keys.eachCurrent(op.Put.Key, nil, func(_ []byte, found record) bool {
-				if size += int64(len(found.encoded)); op.Put.IgnoreValue {
-					size += int64(len(found.value))
+			o.keys.eachCurrent(op.Put.Key, nil, func(_ []byte, found Record) bool {
+				if size += int64(len(found.Encoded)); op.Put.IgnoreValue {
+					size += int64(len(found.Value))
 				}
 				return true
 			})
 		case *pb.Op_DeleteRange:
-			o.keys.eachCurrent(op.DeleteRange.Key, op.DeleteRange.RangeEnd, func(key []byte, found record) bool {
-				size += changeSize(key, found.encoded, nil)
+			o.keys.eachCurrent(op.DeleteRange.Key, op.DeleteRange.RangeEnd, func(key []byte, found Record) bool {
+				size += changeSize(key, found.Encoded, nil)
 				return size < o.roomForChanges()
 			})
 		case *pb.Op_Txn:
@@ -102,7 +103,7 @@ func (o *operations) isLive(key []byte) bool {
 		return o.salvage.isLive(key)
 	}
 	found := o.keys.current(key)
-	return found.live()
+	return found.Live()
 }
 
 func (o *operations) run(r *pb.TxnRequest, response *pb.TxnResponse) {
@@ -143,31 +144,31 @@ func (o *operations) holds(c *pb.Compare) bool {
 
 func (o *operations) compare(c *pb.Compare) bool {
 	holds, empty := true, true
-	o.keys.eachCurrent(c.Key, c.RangeEnd, func(_ []byte, found record) bool {
+	o.keys.eachCurrent(c.Key, c.RangeEnd, func(_ []byte, found Record) bool {
 		holds, empty = holdsFor(c, &found), false
 		return holds
 	})
 	if empty {
-		return c.Target != pb.CompareTarget_COMPARE_TARGET_VALUE && holdsFor(c, &record{})
+		return c.Target != pb.CompareTarget_COMPARE_TARGET_VALUE && holdsFor(c, &Record{})
 	}
 	return holds
 }
 
 // holdsFor is as lenient as etcd: an unknown target is equal, and an unknown
 // relation holds.
-func holdsFor(c *pb.Compare, r *record) bool {
+func holdsFor(c *pb.Compare, r *Record) bool {
 	order := 0
 	switch c.Target {
 	case pb.CompareTarget_COMPARE_TARGET_VERSION:
-		order = cmp.Compare(r.version, c.Number)
+		order = cmp.Compare(r.Version, c.Number)
 	case pb.CompareTarget_COMPARE_TARGET_CREATE:
-		order = cmp.Compare(r.created, c.Number)
+		order = cmp.Compare(r.Created, c.Number)
 	case pb.CompareTarget_COMPARE_TARGET_MOD:
-		order = cmp.Compare(r.written.revision, c.Number)
+		order = cmp.Compare(r.Written.Revision, c.Number)
 	case pb.CompareTarget_COMPARE_TARGET_VALUE:
-		order = bytes.Compare(r.value, c.Value)
+		order = bytes.Compare(r.Value, c.Value)
 	case pb.CompareTarget_COMPARE_TARGET_LEASE:
-		order = cmp.Compare(r.lease, c.Number)
+		order = cmp.Compare(r.Lease, c.Number)
 	}
 	switch c.Relation {
 	case pb.Relation_RELATION_EQUAL:

@@ -10,6 +10,7 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // fill puts count keys, a hundred to an entry.
@@ -198,7 +199,7 @@ func TestLeasesThatExpireTogetherEndWholeAndInTurn(t *testing.T) {
 
 func TestRevokedLeaseIsGoneBeforeItsLastKey(t *testing.T) {
 	r := newRig(t, Limits{Work: 100_000, ShareWork: 80_000})
-	r.must(grant(1, maxTTL), put("other", "v"))
+	r.must(grant(1, MaxTTL), put("other", "v"))
 	r.fill(10_000, onLease(1, 10))
 	revoke := &pb.LeaseRevokeRequest{Id: 1}
 	if codes := r.errorsOf(repeated(20, &pb.RangeRequest{Key: text("1/"), RangeEnd: text("10"), CountOnly: true}), revoke); codes[1] != pb.Error_ERROR_BUSY {

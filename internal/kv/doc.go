@@ -9,6 +9,7 @@
 //
 // The replica makes a [Machine] with [New]. It calls Apply for each committed entry, Reset for an
 // entry that opens an epoch, ReadBatch for reads, and Tick to advance the lease timers.
+// Package kvapi has the forms of what goes in and comes out, and the rules that need no state.
 //
 // # The machine
 //
@@ -16,10 +17,9 @@
 //
 //	machine.go                the calls, and the parts in their order
 //	entry.go, tentative.go    an entry, which may have to be taken back
-//	execute.go, opener.go     one request; validate.go comes before it
+//	execute.go, opener.go     one request
 //	reads.go, reread.go       a batch of reads, the limits on its time, and the check of each reply
 //	reset.go, repair.go       opening an epoch, on a state that may have gaps
-//	batch.go, pack.go         the data of a batch, and its short form; label.go and writable.go add to a request
 //
 // # The transaction
 //
@@ -42,7 +42,7 @@
 //	endingKeeper     endings.go              the one revision of a lease whose keys take many entries to delete
 //	auditor          audit*.go               who changed the keys of some prefixes, and when
 //	leaseKeeper      lease.go                granting and renewing leases
-//	recordKeeper     records.go, queued.go   keys: changing one, committing and rolling back; record.go has its form
+//	recordKeeper     records.go, queued.go   keys: changing one, committing and rolling back
 //	operations       write.go, range.go      put, add, delete and range; conditional.go has etcd's transactions
 //	eventReader      events.go               reading on from a past revision
 //	sessionKeeper    session.go, evict.go    applying a retried write once

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // An ending is the one revision in which a lease ends that has more keys than a request may delete. The keys
@@ -17,7 +18,7 @@ import (
 type ending struct {
 	lease int64
 	// next is the moment of the next deletion.
-	next     moment
+	next     Moment
 	finished bool
 	// cause is what began it, whoever deletes a later slice. It is nil if that was before format 7.
 	cause *cause
@@ -42,10 +43,10 @@ func endingKey(lease int64) []byte { return leases.append(endingRows().from, lea
 
 func (k *endingKeeper) load() (all []ending) {
 	k.scan(endingRows(), func(key, row []byte) bool {
-		in := reader{rest: row}
-		e := ending{lease: lastNumber(key), next: moment{in.number(), in.number()}}
-		if in.more() {
-			e.cause = &cause{pb.AuditKind(in.number()), bytes.Clone(in.bytes()), bytes.Clone(in.bytes())}
+		in := Reader{Rest: row}
+		e := ending{lease: lastNumber(key), next: Moment{Revision: in.Number(), Step: in.Number()}}
+		if in.More() {
+			e.cause = &cause{pb.AuditKind(in.Number()), bytes.Clone(in.Bytes()), bytes.Clone(in.Bytes())}
 		}
 		all = append(all, e)
 		return true
@@ -73,12 +74,12 @@ func (k *endingKeeper) of(lease int64) *ending {
 }
 
 // liveAt reports whether a record is live, and its lease had not ended by a revision.
-func (k *endingKeeper) liveAt(r *record, revision int64) bool {
-	if !k.meta.sweeping || !r.live() {
-		return r.live()
+func (k *endingKeeper) liveAt(r *Record, revision int64) bool {
+	if !k.meta.sweeping || !r.Live() {
+		return r.Live()
 	}
-	e := k.of(r.lease)
-	return e == nil || revision < e.next.revision
+	e := k.of(r.Lease)
+	return e == nil || revision < e.next.Revision
 }
 
 // awaitSweep fails a request that needs the rows of a lease to be gone, if it has ended.
@@ -90,15 +91,15 @@ func (k *endingKeeper) awaitSweep(lease int64) {
 
 // commitSlice is commit's part for a request that has an ending. Watchers get its events from history.
 func (k *endingKeeper) commitSlice(e *ending) {
-	k.unlisted = k.unlisted || e.next.step == 0
+	k.unlisted = k.unlisted || e.next.Step == 0
 	swept := int64(len(k.changes) - k.request.changesBefore)
 	k.changes, k.sweptBytes, k.spentBytes = k.changes[:k.request.changesBefore], k.sweptBytes+swept, k.spentBytes+swept
 	if e.finished {
 		k.remove(e.lease)
 	} else {
-		row := appendNumbers(nil, e.next.revision, e.next.step+int64(len(k.request.pending)))
+		row := AppendNumbers(nil, e.next.Revision, e.next.Step+int64(len(k.request.pending)))
 		if c := e.cause; c != nil {
-			row = appendBytes(appendBytes(appendNumbers(row, int64(c.kind)), c.name), c.address)
+			row = AppendBytes(AppendBytes(AppendNumbers(row, int64(c.kind)), c.name), c.address)
 		}
 		k.store.Put(endingKey(e.lease), row)
 	}
@@ -123,7 +124,7 @@ func (k *endingKeeper) unswept(e ending, first, end []byte, p bounds) (keys [][]
 			key = bytes.Clone(bytes.TrimPrefix(stored, attached.from))
 			return false
 		})
-		if len(key) == 0 || !inRange(key, first, end) {
+		if len(key) == 0 || !InRange(key, first, end) {
 			return keys
 		}
 		if p.hold(key) {
@@ -142,9 +143,9 @@ func (k *endingKeeper) unswept(e ending, first, end []byte, p bounds) (keys [][]
 func (k *endingKeeper) firstUnswept(start int64, first, end []byte, p bounds) (revision int64, keys [][]byte) {
 	revision = k.meta.index + 1
 	for _, e := range k.all() {
-		if start <= e.next.revision && e.next.revision < revision && !k.failed() {
+		if start <= e.next.Revision && e.next.Revision < revision && !k.failed() {
 			if found := k.unswept(e, first, end, p); len(found) > 0 {
-				revision, keys = e.next.revision, found
+				revision, keys = e.next.Revision, found
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // claim applies one, as a group does as soon as it has a lease.
@@ -21,7 +22,7 @@ func (r rig) sweepOnce() { r.Apply([]Batch{{Data: r.Tick(0)}}, 0) }
 // withLargeLease has 10,000 keys on the lease 1, of which a request can delete about a thousand.
 func withLargeLease(t *testing.T) rig {
 	r := newRig(t, Limits{Work: 100_000, ShareWork: 80_000})
-	r.must(grant(1, maxTTL), put("other", "v"))
+	r.must(grant(1, MaxTTL), put("other", "v"))
 	r.claim()
 	r.fill(10_000, onLease(1, 10))
 	return r
@@ -63,7 +64,7 @@ func TestTheTrailNamesWhoeverBeganAnEnding(t *testing.T) {
 	expire := func(r rig) {
 		l, _ := r.leases.find(1)
 		votes := &pb.ExpiryVotes{Epoch: 1, Votes: []*pb.ExpiryVote{{Id: 1, Renewal: uint64(l.renewal)}}}
-		r.Apply([]Batch{{Data: byTimers.append(nil, encoded(votes))}}, 0)
+		r.Apply([]Batch{{Data: ByTimers.Append(nil, encoded(votes))}}, 0)
 	}
 	inFormat6 := func(r rig) {
 		r.begin()
@@ -134,7 +135,7 @@ func TestSlicesOfALeaseLookLikeOneDeletion(t *testing.T) {
 		for range 1500 {
 			lease := 1 + random.Int64N(3)
 			op := []any{
-				leased(key(), lease), leased(key(), lease), leased(key(), lease), leased(key(), lease), grant(lease, maxTTL), add(key(), 1), get(key(), ""),
+				leased(key(), lease), leased(key(), lease), leased(key(), lease), leased(key(), lease), grant(lease, MaxTTL), add(key(), 1), get(key(), ""),
 				getAt("k", "l", int64(whole.Index())-random.Int64N(9)), txn(get(key(), key()), del(key(), "")),
 				&pb.TxnRequest{Compare: []*pb.Compare{{Key: text(key())}}, Success: ops(del("k29", "l"))},
 			}[random.IntN(10)]
@@ -183,7 +184,7 @@ func TestWritesBesideASliceKeepTheirPlaceInHistory(t *testing.T) {
 			for range random.IntN(16) {
 				lease := 1 + random.Int64N(3)
 				list = append(list, []any{
-					leased(key(), lease), leased(key(), lease), txn(leased("k"+key(), lease), leased(key(), lease), leased(key()+"k", lease)), grant(lease, maxTTL),
+					leased(key(), lease), leased(key(), lease), txn(leased("k"+key(), lease), leased(key(), lease), leased(key()+"k", lease)), grant(lease, MaxTTL),
 					put(key(), fmt.Sprint(random.Int())), del(key(), ""), &pb.LeaseRevokeRequest{Id: lease, Again: random.IntN(12) > 0},
 				}[random.IntN(7)])
 			}
@@ -226,7 +227,7 @@ func TestNoEpochBringsBackTheUnsweptKeysOfALease(t *testing.T) {
 		},
 		"a restore": func(r rig) {
 			from := newRig(t, Limits{})
-			from.must(grant(1, maxTTL), leased("other", 1))
+			from.must(grant(1, MaxTTL), leased("other", 1))
 			pages, summary := from.backUp(func() {})
 			r.must(begin(1, summary), load(1, pages[0]))
 			r.newEpoch()
@@ -251,7 +252,7 @@ func TestNoEpochBringsBackTheUnsweptKeysOfALease(t *testing.T) {
 
 func TestALogOfAnEarlierFormatStillEndsALargeLeaseInSeveralRevisions(t *testing.T) {
 	r := newRig(t, Limits{Work: 100_000, ShareWork: 80_000})
-	r.must(grant(1, maxTTL))
+	r.must(grant(1, MaxTTL))
 	r.Apply([]Batch{claimOf(1)}, 0)
 	r.fill(10_000, onLease(1, 10))
 	first := r.do(&pb.LeaseRevokeRequest{Id: 1}).Header.Index

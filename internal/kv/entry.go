@@ -5,7 +5,16 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
+
+// Batch is the requests that one replica gathered.
+type Batch struct {
+	Seat int
+	// Data is made by AppendRequest, Tick, Claim or Propose. The concatenation of two such values
+	// is also valid, and so is what Pack makes of one.
+	Data []byte
+}
 
 // apply executes an entry: its requests, and then the upkeep that they leave.
 func (m *Machine) apply(batches []Batch, keepSeat int, queued bool) (outcome Outcome) {
@@ -53,9 +62,9 @@ func (m *Machine) apply(batches []Batch, keepSeat int, queued bool) (outcome Out
 func (m *Machine) applyBatch(batch Batch, keep bool) (responses [][]byte) {
 	var ends []int
 	buffer := reuse(m.responseBuffer)
-	batch.Data, m.unpacked = unpack(m.unpacked, batch.Data)
-	for author, wrapped := range requests(batch.Data) {
-		if keep && author == byClock {
+	batch.Data, m.unpacked = Unpack(m.unpacked, batch.Data)
+	for author, wrapped := range Requests(batch.Data) {
+		if keep && author == ByClock {
 			m.claims = append(m.claims, slices.Clone(wrapped)) // they outlive m.unpacked
 		}
 		start := len(buffer)
@@ -80,8 +89,8 @@ func (m *Machine) applyBatch(batch Batch, keep bool) (responses [][]byte) {
 	return responses
 }
 
-func (m *Machine) reportWrite(by author, request, answer []byte) {
-	if r, wrapped := by.openWrite(request); r != nil {
+func (m *Machine) reportWrite(by Author, request, answer []byte) {
+	if r, wrapped := by.OpenWrite(request); r != nil {
 		response, _ := pb.UnwrapResponse(answer, wrapped)
 		m.OnWrite(response.Err() != nil && response.Error != pb.Error_ERROR_LEASE_ENDING)
 	}

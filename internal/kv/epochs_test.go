@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // rollCall opens the next epoch at an index, and vouches for the revisions up to kept.

@@ -3,6 +3,8 @@ package kv
 import (
 	"bytes"
 	"math"
+
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // hand is the position of a clock algorithm over sessions. Eviction looks from the session

@@ -1,30 +1,33 @@
 package kv
 
-import pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+import (
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
+)
 
 // applyRequest appends the wrapped response to a buffer.
-func (m *Machine) applyRequest(buffer, wrapped []byte, author author, seat int) []byte {
+func (m *Machine) applyRequest(buffer, wrapped []byte, author Author, seat int) []byte {
 	tx := m.tx
 	if tx.abandoned() {
 		return m.appendError(buffer, pb.Error_ERROR_BUSY, wrapped)
 	}
-	m.budget.chargeTo(author.payer())
+	m.budget.chargeTo(author.Payer())
 	wrapped = m.audit.takeLabel(wrapped)
 	// Nobody waits for the responses to these two, unless a client's author has been corrupted into
 	// one of them. That client must not be told of a success.
 	switch author {
-	case byOperator:
+	case ByOperator:
 		m.group.countProposal(wrapped, seat)
 		m.audit.countVote(seat)
 		return m.appendError(buffer, pb.Error_ERROR_CHECKSUM, wrapped)
-	case byClock:
+	case ByClock:
 		m.cohorts.countClaims(wrapped, seat)
 		return m.appendError(buffer, pb.Error_ERROR_CHECKSUM, wrapped)
 	}
-	tx.writable, wrapped = author.splitWritable(wrapped)
+	tx.writable, wrapped = author.SplitWritable(wrapped)
 	tx.store.Charge(int64(len(tx.writable) / decodedBytesPerWork))
 	r, err := m.opener.open(wrapped)
-	if err == nil && author == byTimers && r.GetExpiryVotes() != nil {
+	if err == nil && author == ByTimers && r.GetExpiryVotes() != nil {
 		tx.client, tx.inDebt = 0, false
 		m.reaper.countVotes(r.GetExpiryVotes(), seat)
 		return m.appendResponse(buffer, new(pb.Response), wrapped)
@@ -60,9 +63,9 @@ func (m *Machine) applyOnce(buffer []byte, r *pb.Request, wrapped []byte) []byte
 
 // admit makes a request's author the current client, and checks the client's budget and the
 // request's validity.
-func (m *Machine) admit(r *pb.Request, wrapped []byte, author author, read bool) error {
+func (m *Machine) admit(r *pb.Request, wrapped []byte, author Author, read bool) error {
 	tx := m.tx
-	if tx.client, tx.named = Owner(author).limited(), Owner(author); !tx.named.sane() {
+	if tx.client, tx.named = Owner(author).Limited(), Owner(author); !tx.named.Sane() {
 		return pb.Error_ERROR_CHECKSUM
 	}
 	work, exempt := validationWork(r, len(wrapped)), isPlainRenewal(r, len(wrapped))
@@ -72,7 +75,7 @@ func (m *Machine) admit(r *pb.Request, wrapped []byte, author author, read bool)
 	}
 	tx.rationing = tx.inDebt || tx.shareIsSpent()
 	tx.store.Charge(work)
-	return validate(r, len(wrapped)-pb.ChecksumSize)
+	return ValidateAtSize(r, len(wrapped)-pb.ChecksumSize)
 }
 
 // execute runs a valid request. The response lasts until the next one starts.

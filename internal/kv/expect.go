@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // Reach is a guess at what some requests will touch in the store. A cold store reads ahead by it, and
@@ -20,8 +21,7 @@ type Reach struct {
 // ReachOf returns the reach of a wrapped request.
 func ReachOf(wrapped []byte) (reach Reach) {
 	r, _ := pb.UnwrapRequest(wrapped)
-	reach.add(r.GetRange().GetKey(), nil)
-	reach.addWrite(r)
+	EachKey(r, reach.add)
 	reach.addProducer(r)
 	reach.Writes = r.GetRange() == nil
 	return reach
@@ -30,14 +30,14 @@ func ReachOf(wrapped []byte) (reach Reach) {
 // AddWrites adds the writes in a batch.
 func (h *Reach) AddWrites(data []byte) {
 	for r := range Writes(data) {
-		h.addWrite(r)
+		EachKey(r, h.add)
 		h.addProducer(r)
 	}
 }
 
 // AddReads adds the first key of each read in a batch.
 func (h *Reach) AddReads(data []byte) {
-	for _, wrapped := range requests(data) {
+	for _, wrapped := range Requests(data) {
 		r, _ := pb.UnwrapRequest(wrapped)
 		h.add(r.GetRange().GetKey(), nil)
 	}
@@ -46,29 +46,6 @@ func (h *Reach) AddReads(data []byte) {
 func (h *Reach) addProducer(r *pb.Request) {
 	if p := r.GetProducer(); p != nil {
 		h.Keys = append(h.Keys, append(producers.append(nil), p.Name...))
-	}
-}
-
-// write is a request, or an operation of a transaction.
-type write interface {
-	GetPut() *pb.PutRequest
-	GetDeleteRange() *pb.DeleteRangeRequest
-	GetAdd() *pb.AddRequest
-	GetTxn() *pb.TxnRequest
-}
-
-func (h *Reach) addWrite(w write) {
-	h.add(w.GetPut().GetKey(), nil)
-	h.add(w.GetDeleteRange().GetKey(), w.GetDeleteRange().GetRangeEnd())
-	h.add(w.GetAdd().GetKey(), nil)
-	for _, compare := range w.GetTxn().GetCompare() {
-		h.add(compare.GetKey(), compare.GetRangeEnd())
-	}
-	for _, ops := range [...][]*pb.Op{w.GetTxn().GetSuccess(), w.GetTxn().GetFailure()} {
-		for _, op := range ops {
-			h.add(op.GetRange().GetKey(), op.GetRange().GetRangeEnd())
-			h.addWrite(op)
-		}
 	}
 }
 

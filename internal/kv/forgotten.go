@@ -3,6 +3,8 @@ package kv
 import (
 	"bytes"
 	"strconv"
+
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // A restore knows what it loses, as no other epoch does. So it notes the TTLs of the holders
@@ -40,7 +42,7 @@ func isPlace(attachment, _ []byte) bool {
 // note takes the TTL of a place that a lock's queue loses.
 func (k *graceKeeper) note(name []byte, ttl int64) {
 	if ttl > k.forgottenTTL(name) {
-		k.store.Put(k.key(forgotten, name), appendNumbers(nil, ttl))
+		k.store.Put(k.key(forgotten, name), AppendNumbers(nil, ttl))
 	}
 }
 
@@ -50,8 +52,8 @@ func (k *graceKeeper) forgottenTTL(name []byte) int64 {
 }
 
 func graceIn(row []byte) int64 {
-	in := reader{rest: row}
-	return min(max(in.number(), 0), longestGrace)
+	in := Reader{Rest: row}
+	return min(max(in.Number(), 0), longestGrace)
 }
 
 // dropWaitedOut spares the locks a second wait for the same holders, after a further loss.
@@ -81,8 +83,8 @@ func (k *graceKeeper) intactKey() []byte { return k.key(metadata, []byte("intact
 // intactMillis adds the age of the first cohort, which a reset makes last for the whole epoch.
 func (k *graceKeeper) intactMillis() int64 {
 	row, _ := k.store.Get(k.intactKey())
-	in := reader{rest: row}
-	before := saneAge(in.number())
+	in := Reader{Rest: row}
+	before := saneAge(in.Number())
 	if list := k.cohorts.list(); len(list) > 0 {
 		return saneAge(before + list[0].age)
 	}
@@ -90,5 +92,5 @@ func (k *graceKeeper) intactMillis() int64 {
 }
 
 func (k *graceKeeper) saveIntact(millis int64) {
-	k.store.Put(k.intactKey(), appendNumbers(nil, millis))
+	k.store.Put(k.intactKey(), AppendNumbers(nil, millis))
 }

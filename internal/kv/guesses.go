@@ -1,6 +1,9 @@
 package kv
 
-import pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+import (
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
+)
 
 // These are the steps of a request that a salvage can pass, although they meet a lost key. Each is made of the same parts as the
 // step of the same name that it takes over. Any other access to a lost range stops the replay.
@@ -20,7 +23,7 @@ func (s *salvage) put(r *pb.PutRequest) *pb.PutResponse {
 func (s *salvage) add(r *pb.AddRequest) *pb.AddResponse {
 	guesses := s.store.Guesses()
 	before := s.keys.latest(r.Key)
-	s.endings.awaitSweep(before.lease)
+	s.endings.awaitSweep(before.Lease)
 	if s.touchedLoss(guesses) && !s.knowsValue(&before) && !isRecording(s.audit.trailOf(r.Key)) {
 		if accepted, ok := s.suppose(); ok {
 			return s.addToLostValue(guesses, r.Key, before, accepted)
@@ -34,7 +37,7 @@ func (s *salvage) add(r *pb.AddRequest) *pb.AddResponse {
 }
 
 // addToLostValue is an add in a trial. One that is accepted takes its revision, and the value stays lost.
-func (s *salvage) addToLostValue(guesses uint64, key []byte, before record, accepted bool) *pb.AddResponse {
+func (s *salvage) addToLostValue(guesses uint64, key []byte, before Record, accepted bool) *pb.AddResponse {
 	if !accepted {
 		s.passOver(guesses, key, &before, use{})
 		s.fail(pb.Error_ERROR_NOT_A_NUMBER)
@@ -44,9 +47,9 @@ func (s *salvage) addToLostValue(guesses uint64, key []byte, before record, acce
 	if s.keys.set(key, &before, make([]byte, longestCounter), 0, s.meta.index+1); s.failed() {
 		return nil
 	}
-	if before.isTrace() {
-		trace := record{written: moment{s.meta.index + 1, traceStep}, created: before.created, version: before.version + 1}
-		s.store.Put(s.key(records, key), trace.appendHead(nil))
+	if isTrace(&before) {
+		trace := Record{Written: Moment{Revision: s.meta.index + 1, Step: traceStep}, Created: before.Created, Version: before.Version + 1}
+		s.store.Put(s.key(records, key), trace.AppendHead(nil))
 	} else {
 		s.store.Delete(s.key(records, key))
 	}
@@ -55,7 +58,7 @@ func (s *salvage) addToLostValue(guesses uint64, key []byte, before record, acce
 }
 
 // find returns a key's record, or if that is lost whatever is known of it: see traces.go.
-func (s *salvage) find(key []byte) (found record, lost bool) {
+func (s *salvage) find(key []byte) (found Record, lost bool) {
 	guesses := s.store.Guesses()
 	if found = s.keys.current(key); s.touchedLoss(guesses) {
 		return s.keys.latest(key), true
@@ -70,7 +73,7 @@ func (s *salvage) deleteRange(r *pb.DeleteRangeRequest) *pb.DeleteRangeResponse 
 	guesses := s.store.Guesses()
 	before, lost := s.find(r.Key)
 	response := s.operations.deleteKeys(r)
-	if lost && !before.live() && !s.knowsValue(&before) {
+	if lost && !before.Live() && !s.knowsValue(&before) {
 		s.keys.remove(r.Key, before)
 		s.unsure.changes++
 	}
@@ -86,11 +89,11 @@ func (s *salvage) sweep(id int64, key []byte) (swept bool) {
 	if !s.reaper.hasRoomFor(key, &found) {
 		return false
 	}
-	unchanged := lost && found.hasNoValue() // since it was attached
-	if unchanged || found.onLease(id) {
+	unchanged := lost && hasNoValue(&found) // since it was attached
+	if unchanged || found.OnLease(id) {
 		s.keys.remove(key, found)
 	}
-	if !found.onLease(id) {
+	if !found.OnLease(id) {
 		s.keys.detach(key, id)
 	}
 	if s.touchedLoss(guesses) {
@@ -103,10 +106,10 @@ func (s *salvage) sweep(id int64, key []byte) (swept bool) {
 func (s *salvage) isLive(key []byte) bool {
 	guesses := s.store.Guesses()
 	found := s.keys.current(key)
-	if found.live() {
+	if found.Live() {
 		s.excuse(guesses, 1)
 	}
-	return found.live()
+	return found.Live()
 }
 
 // rangeInTxn passes a read of one lost key, on which only the response depends.

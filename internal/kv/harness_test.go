@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 

@@ -7,13 +7,14 @@ import (
 	"github.com/zeebo/xxh3"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // historyItem is what history keeps of one change: the record that the change replaced. The new
 // record is in the key's next item, or is still current. So no value is stored twice, and a write
 // touches only one random place in the store.
 type historyItem struct {
-	at moment
+	at Moment
 	// chain is the meta's chain before this revision.
 	chain int64
 	// size is that of the new record, or 0 for a deletion.
@@ -25,7 +26,7 @@ type historyItem struct {
 // items are written and read a page at a time.
 type page struct {
 	items []byte
-	last  moment
+	last  Moment
 }
 
 // pageSize leaves room for a last item in a chunk of the default size.
@@ -47,18 +48,18 @@ func (k *historyKeeper) clear() { k.drop(pages.all()) }
 func (k *historyKeeper) size() int64 { return k.meta.historyBytes + int64(len(k.page.items)) }
 
 // remember adds changes to the history.
-func (k *historyKeeper) remember(changes []change, first moment) {
-	if first.step > 0 {
+func (k *historyKeeper) remember(changes []Change, first Moment) {
+	if first.Step > 0 {
 		k.savePage() // which has later revisions
 	}
 	for step, c := range changes {
-		size := int64(len(c.after))
-		if after := decodeRecord(c.after); !after.live() {
+		size := int64(len(c.After))
+		if after := DecodeRecord(c.After); !after.Live() {
 			size = 0
 		}
-		k.page.last = moment{first.revision, first.step + int64(step)}
-		k.page.items = appendNumbers(k.page.items, k.page.last.revision, k.page.last.step, k.meta.chain, size)
-		k.page.items = appendBytes(appendBytes(k.page.items, c.key), c.before)
+		k.page.last = Moment{Revision: first.Revision, Step: first.Step + int64(step)}
+		k.page.items = AppendNumbers(k.page.items, k.page.last.Revision, k.page.last.Step, k.meta.chain, size)
+		k.page.items = AppendBytes(AppendBytes(k.page.items, c.Key), c.Before)
 		if len(k.page.items) >= pageSize {
 			k.savePage()
 		}
@@ -78,19 +79,19 @@ func (k *historyKeeper) savePage() {
 	if len(k.page.items) == 0 {
 		return
 	}
-	k.aside(1, func() { k.store.Put(k.key(pages, nil, k.page.last.revision, k.page.last.step), k.page.items) })
+	k.aside(1, func() { k.store.Put(k.key(pages, nil, k.page.last.Revision, k.page.last.Step), k.page.items) })
 	k.meta.historyBytes += pageCost(k.page.items)
 	k.page.items = k.page.items[:0]
 }
 
-func pageCost(items []byte) int64 { return int64(keyOverhead + len(items)) }
+func pageCost(items []byte) int64 { return int64(KeyOverhead + len(items)) }
 
 // eachItem visits a page's items until visit returns false, and reports whether it visited them
 // all.
 func eachItem(items []byte, visit func(historyItem) bool) bool {
-	for in := (reader{rest: items}); in.more(); {
-		n := historyItem{moment{in.number(), in.number()}, in.number(), in.number(), in.bytes(), in.bytes()}
-		if !in.broken && !visit(n) {
+	for in := (Reader{Rest: items}); in.More(); {
+		n := historyItem{Moment{Revision: in.Number(), Step: in.Number()}, in.Number(), in.Number(), in.Bytes(), in.Bytes()}
+		if !in.Broken && !visit(n) {
 			return false
 		}
 	}
@@ -98,12 +99,12 @@ func eachItem(items []byte, visit func(historyItem) bool) bool {
 }
 
 // eachItemFrom visits the saved items from start onwards.
-func (k *historyKeeper) eachItemFrom(start moment, visit func(historyItem) bool) {
-	from := pages.append(nil, start.revision, start.step)
+func (k *historyKeeper) eachItemFrom(start Moment, visit func(historyItem) bool) {
+	from := pages.append(nil, start.Revision, start.Step)
 	k.scan(span{from, pages.all().to}, func(_, items []byte) bool {
 		return eachItem(items, func(n historyItem) bool {
 			k.store.Charge(1)
-			return n.at.before(start) || visit(n)
+			return n.at.Before(start) || visit(n)
 		})
 	})
 }
@@ -111,7 +112,7 @@ func (k *historyKeeper) eachItemFrom(start moment, visit func(historyItem) bool)
 // requireRevision fails the request unless a revision can be read.
 func (k *historyKeeper) requireRevision(revision int64) bool {
 	if k.requireRetained(revision) {
-		if readable := k.epochs.gapsAbove(revision).readable(revision); readable != revision {
+		if readable := k.epochs.gapsAbove(revision).Readable(revision); readable != revision {
 			k.failAsCompacted(readable)
 		}
 	}
@@ -191,7 +192,7 @@ func (k *historyKeeper) hash(revision int64) *pb.HashResponse {
 	response := &pb.HashResponse{Hash: uint32(k.meta.chain), Revision: revision, CompactRevision: k.meta.compacted}
 	if k.requireRevision(revision) {
 		k.savePage()
-		k.eachItemFrom(moment{revision: revision + 1}, func(n historyItem) bool {
+		k.eachItemFrom(Moment{Revision: revision + 1}, func(n historyItem) bool {
 			response.Hash = uint32(n.chain)
 			return false
 		})

@@ -6,6 +6,7 @@ import (
 	"math"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // end is a reset's part, and reports whether the backup has replaced the state. That needs
@@ -45,8 +46,8 @@ func (k *restoreKeeper) install() {
 	k.meta.totals, k.meta.historyBytes = totals{}, 0
 	k.producers.install(k.drain(stagedProducers))
 	for id, row := range k.drain(stagedLeases) {
-		in := reader{rest: row}
-		l := lease{ttl: in.number(), owner: Owner(in.number()), deposed: in.more(), renewal: k.meta.nextSerial()}
+		in := Reader{Rest: row}
+		l := lease{ttl: in.Number(), owner: Owner(in.Number()), deposed: in.More(), renewal: k.meta.nextSerial()}
 		k.accounts.countLease(l.owner, +1)
 		k.leases.save(lastNumber(id), l)
 	}
@@ -64,7 +65,7 @@ func (k *recordKeeper) install(attached, staged iter.Seq2[[]byte, []byte]) {
 		old.from = append(append(old.from[:1], key...), 0)
 		r := k.orCurrent(key, row)
 		k.meta.count(key, &r, +1)
-		written[r.owner] += r.size(key)
+		written[r.Owner] += r.Size(key)
 		if len(row) > 0 {
 			k.store.Put(k.key(records, key), row)
 		}
@@ -74,11 +75,11 @@ func (k *recordKeeper) install(attached, staged iter.Seq2[[]byte, []byte]) {
 }
 
 // orCurrent decodes a staged record.
-func (k *recordKeeper) orCurrent(key, row []byte) record {
+func (k *recordKeeper) orCurrent(key, row []byte) Record {
 	if len(row) == 0 {
 		return k.current(key)
 	}
-	return decodeRecord(row)
+	return DecodeRecord(row)
 }
 
 // deposeForgotten marks the staged leases that hold a lock whose key is not staged. A stock client learns
@@ -87,7 +88,7 @@ func (k *restoreKeeper) deposeForgotten() {
 	first := map[string]int64{} // the lowest create revision in each queue
 	for stored := range k.keysOf(attachments.all(), isPlace) {
 		name, _, _ := queueOf(stored)
-		created := k.keys.current(stored[1+8:]).created
+		created := k.keys.current(stored[1+8:]).Created
 		first[string(name)] = min(cmp.Or(first[string(name)], math.MaxInt64), cmp.Or(created, math.MaxInt64))
 	}
 	for stored := range k.keysOf(attachments.all(), isPlace) {
@@ -96,7 +97,7 @@ func (k *restoreKeeper) deposeForgotten() {
 			continue
 		}
 		// A service may register under such a key too, but that has no note.
-		if note, _ := k.store.Get(stored); len(note) > 0 && k.keys.current(stored[1+8:]).created == first[string(name)] {
+		if note, _ := k.store.Get(stored); len(note) > 0 && k.keys.current(stored[1+8:]).Created == first[string(name)] {
 			k.deposeStaged(id)
 		}
 	}
@@ -108,8 +109,8 @@ func (k *restoreKeeper) deposeForgotten() {
 
 func (k *restoreKeeper) deposeStaged(id int64) {
 	if row, found := k.store.Get(k.key(stagedLeases, nil, id)); found {
-		in := reader{rest: row}
-		k.store.Put(k.key(stagedLeases, nil, id), appendNumbers(nil, in.number(), in.number(), 1))
+		in := Reader{Rest: row}
+		k.store.Put(k.key(stagedLeases, nil, id), AppendNumbers(nil, in.Number(), in.Number(), 1))
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 func TestRequests(t *testing.T) {
@@ -71,7 +72,7 @@ func TestRequests(t *testing.T) {
 		{"a key is put once", txn(put("a", "1"), txn(add("a", 1))), "DUPLICATE_KEY", false},
 		{"a key is not put and deleted", txn(put("b", "1"), del("a", "c")), "DUPLICATE_KEY", false},
 		{"branches may overlap", txn(&pb.TxnRequest{Success: ops(put("a", "1")), Failure: ops(put("a", "2"))}), "true (true (ok))", true},
-		{"lists are bounded", txn(slices.Repeat([]any{get("a", "")}, maxTxnOps+1)...), "TOO_MANY_OPS", false},
+		{"lists are bounded", txn(slices.Repeat([]any{get("a", "")}, MaxTxnOps+1)...), "TOO_MANY_OPS", false},
 		{"a late failure undoes the rest", txn(del("c", ""), put("z", "v"), add("b", 1)), "NOT_A_NUMBER", false},
 		{"the transaction that crashes etcd", txn(del("a", noEnd), &pb.PutRequest{Key: text("b"), IgnoreLease: true}), "KEY_NOT_FOUND", false},
 
@@ -210,7 +211,7 @@ func TestLargeRemovalIsBoundedAndCopiedOnce(t *testing.T) {
 		r.tx.changes = nil
 		r.tx.startRequest()
 		request.run()
-		if pending := r.tx.request.pending; len(pending) != request.changes || &pending[0].key[0] != &r.tx.changes[r.tx.request.changesBefore+1] {
+		if pending := r.tx.request.pending; len(pending) != request.changes || &pending[0].Key[0] != &r.tx.changes[r.tx.request.changesBefore+1] {
 			t.Errorf("the %d changes of request %d did not go into one buffer", len(pending), i)
 		}
 	}

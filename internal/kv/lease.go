@@ -6,6 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
@@ -25,13 +26,13 @@ type lease struct {
 }
 
 func decodeLease(row []byte) (l lease, ok bool) {
-	in := reader{rest: row}
-	if l = (lease{in.number(), in.number(), in.number(), in.number(), in.number(), 0, false}); in.more() {
-		l.owner = Owner(in.number())
-		l.deposed = in.more()
+	in := Reader{Rest: row}
+	if l = (lease{in.Number(), in.Number(), in.Number(), in.Number(), in.Number(), 0, false}); in.More() {
+		l.owner = Owner(in.Number())
+		l.deposed = in.More()
 	}
-	l.ttl = min(max(l.ttl, 0), maxTTL)
-	return l, !in.broken
+	l.ttl = min(max(l.ttl, 0), MaxTTL)
+	return l, !in.Broken
 }
 
 // leaseKeeper owns the leases, and restarts this replica's timer of each that it writes. The reaper ends them.
@@ -49,11 +50,11 @@ func (k *leaseKeeper) find(id int64) (l lease, found bool) {
 }
 
 func (k *leaseKeeper) save(id int64, l lease) {
-	k.rowBuffer = appendNumbers(reuse(k.rowBuffer), l.ttl, l.renewal, l.votes, l.epoch, l.votedAt)
+	k.rowBuffer = AppendNumbers(reuse(k.rowBuffer), l.ttl, l.renewal, l.votes, l.epoch, l.votedAt)
 	if l.deposed {
-		k.rowBuffer = appendNumbers(k.rowBuffer, int64(l.owner), 1)
+		k.rowBuffer = AppendNumbers(k.rowBuffer, int64(l.owner), 1)
 	} else if l.owner != 0 {
-		k.rowBuffer = appendNumbers(k.rowBuffer, int64(l.owner))
+		k.rowBuffer = AppendNumbers(k.rowBuffer, int64(l.owner))
 	}
 	k.store.Put(k.key(leases, nil, id), k.rowBuffer)
 }
@@ -68,7 +69,7 @@ func (k *leaseKeeper) each(from int64, visit func(id int64, l lease) bool) {
 
 // mustFind fails the request if the client has no such lease.
 func (k *leaseKeeper) mustFind(id int64) (l lease, found bool) {
-	if l, found = k.find(id); !found || l.ttl == 0 || !k.client.sees(l.owner) {
+	if l, found = k.find(id); !found || l.ttl == 0 || !k.client.Sees(l.owner) {
 		k.fail(pb.Error_ERROR_LEASE_NOT_FOUND)
 		return lease{}, false
 	}
@@ -82,7 +83,7 @@ func (k *leaseKeeper) requireOwn(id int64) {
 	if id == 0 {
 		return
 	}
-	if l, found := k.mustFind(id); found && l.owner.limited() != k.client && !l.owner.sameName(k.named) {
+	if l, found := k.mustFind(id); found && l.owner.Limited() != k.client && !l.owner.SameName(k.named) {
 		k.fail(pb.Error_ERROR_DENIED)
 	}
 }
@@ -97,11 +98,11 @@ func (k *leaseKeeper) grant(r *pb.LeaseGrantRequest) *pb.LeaseGrantResponse {
 		k.endings.awaitSweep(id)
 		k.fail(pb.Error_ERROR_LEASE_EXISTS)
 	}
-	if k.accounts.requireRoom(keyOverhead, 1); k.failed() {
+	if k.accounts.requireRoom(KeyOverhead, 1); k.failed() {
 		return nil
 	}
 	k.accounts.countLease(k.client, +1)
-	ttl := max(r.Ttl, minTTL)
+	ttl := max(r.Ttl, MinTTL)
 	k.start(id, ttl, k.named)
 	return &pb.LeaseGrantResponse{Id: id, Ttl: ttl}
 }
@@ -109,7 +110,7 @@ func (k *leaseKeeper) grant(r *pb.LeaseGrantRequest) *pb.LeaseGrantResponse {
 // newID scatters ids over 63 bits, so that the holder of a lease that a
 // reset lost does not go on to renew somebody else's.
 func (k *leaseKeeper) newID() int64 {
-	seed := appendNumbers(bytes.Clone(k.meta.results[:]), k.meta.epoch, k.meta.nextSerial())
+	seed := AppendNumbers(bytes.Clone(k.meta.results[:]), k.meta.epoch, k.meta.nextSerial())
 	return int64(xxh3.Hash(seed)>>1 | 1)
 }
 
@@ -139,16 +140,16 @@ func (k *leaseKeeper) remove(id int64, l lease) {
 }
 
 func (k *leaseKeeper) endRestoreLease() {
-	if k.store.Delete(k.key(leases, nil, restoreLease)) {
+	if k.store.Delete(k.key(leases, nil, RestoreLease)) {
 		k.accounts.countLease(0, -1)
 	}
-	k.host.Timers.remove(restoreLease)
+	k.host.Timers.remove(RestoreLease)
 }
 
 // ofClients counts all leases but that of a restore which is under way.
 func (k *leaseKeeper) ofClients() int64 {
 	if k.meta.restoring != 0 {
-		if _, underWay := k.find(restoreLease); underWay {
+		if _, underWay := k.find(RestoreLease); underWay {
 			return k.meta.leases - 1
 		}
 	}
@@ -157,7 +158,7 @@ func (k *leaseKeeper) ofClients() int64 {
 
 func (k *leaseKeeper) isEnding(id int64) bool {
 	l, found := k.find(id)
-	return found && l.ttl == 0 && k.client.sees(l.owner)
+	return found && l.ttl == 0 && k.client.Sees(l.owner)
 }
 
 // timeToLive reports the granted TTL as the time left. Timers differ between replicas, so only
@@ -180,7 +181,7 @@ func (k *leaseKeeper) list(r *pb.LeaseListRequest) *pb.LeaseListResponse {
 	response := new(pb.LeaseListResponse)
 	holder := OwnerOf(r.GetHolder())
 	k.each(0, func(id int64, l lease) bool {
-		if l.ttl == 0 || !k.client.sees(l.owner) || r.GetHolder() != "" && !l.owner.sameName(holder) || l.ttl < r.GetMinTtl() {
+		if l.ttl == 0 || !k.client.Sees(l.owner) || r.GetHolder() != "" && !l.owner.SameName(holder) || l.ttl < r.GetMinTtl() {
 			return k.withinLimit()
 		}
 		response.Ids = append(response.Ids, id)

@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
@@ -15,7 +16,7 @@ func TestLeases(t *testing.T) {
 	r := newRig(t, Limits{Leases: 2})
 	r.must(grant(7, 10), leased("a", 7), leased("b", 7), leased("c", 7), put("b", "free"))
 	r.expect(grant(7, 10), "LEASE_EXISTS")
-	r.expect(grant(8, maxTTL+1), "LEASE_TTL_TOO_LARGE")
+	r.expect(grant(8, MaxTTL+1), "LEASE_TTL_TOO_LARGE")
 	if chosen := r.must(grant(0, -5)).GetLeaseGrant(); chosen.Id <= 0 || chosen.Ttl != 2 {
 		t.Fatal(chosen)
 	}

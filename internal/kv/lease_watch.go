@@ -4,6 +4,7 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // leaseWatch keeps this replica's [Timers] in step with the leases, and makes its votes and claims. It only reads the store.
@@ -41,7 +42,7 @@ func (w *leaseWatch) count(counted time.Duration) (data []byte) {
 	if len(votes) == 0 {
 		return nil
 	}
-	return byTimers.append(nil, w.audit.timed(pb.WrapRequest(&pb.Request{Op: &pb.Request_ExpiryVotes{
+	return ByTimers.Append(nil, w.audit.timed(pb.WrapRequest(&pb.Request{Op: &pb.Request_ExpiryVotes{
 		ExpiryVotes: &pb.ExpiryVotes{Epoch: uint64(w.meta.epoch), Votes: votes},
 	}})))
 }
@@ -99,7 +100,7 @@ func (w *leaseWatch) dueVotes() []*pb.ExpiryVote {
 		if due < votesPerTick {
 			votes, t.nextDue = &inTurn, place
 		}
-		if w.meta.restoring != 0 && timer.id != restoreLease {
+		if w.meta.restoring != 0 && timer.id != RestoreLease {
 			continue // its holder cannot renew it, and the reset will restart it
 		}
 		if timer.left > 0 || due >= votesPerTick && taken[timer.owner] >= fewVotes {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
@@ -47,7 +48,7 @@ func (l Limits) orDefaults() Limits {
 		Leases:        cmp.Or(l.Leases, MaxLeases),
 		Sessions:      cmp.Or(l.Sessions, 1<<16),
 		SessionBytes:  cmp.Or(l.SessionBytes, 128<<20),
-		ResponseBytes: cmp.Or(l.ResponseBytes, defaultResponseBytes),
+		ResponseBytes: cmp.Or(l.ResponseBytes, DefaultResponseBytes),
 		Work:          cmp.Or(l.Work, 32_000_000),
 		ShareWork:     cmp.Or(l.ShareWork, 8_000_000),
 		ShareBytes:    cmp.Or(l.ShareBytes, 16<<20),
@@ -55,25 +56,6 @@ func (l Limits) orDefaults() Limits {
 		chunks:        cmp.Or(l.chunks, merkle.MaxChunks/16*15),
 	}
 }
-
-// MaxKeyBytes is the length of the longest key that a client may write. The store's index
-// now and then copies 64 keys, which cannot be charged: its shape differs among replicas.
-const MaxKeyBytes = 128 << 10
-
-const defaultResponseBytes = 64 << 20
-
-// MaxLeases is the default of Limits.Leases.
-const MaxLeases = 500_000
-
-// These limits are etcd's.
-const (
-	// MaxRequestBytes is the size of the largest write.
-	MaxRequestBytes = 3 << 19
-	// maxTxnOps is the length of the longest list in a transaction.
-	maxTxnOps = 128
-	// minTTL and maxTTL are the shortest and the longest lease, in seconds.
-	minTTL, maxTTL = 2, 9_000_000_000
-)
 
 // isMember reports whether a batch's origin has a say in the group's votes.
 func (l *Limits) isMember(seat int) bool {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // meta is the one row of totals, read once and written once for each entry.
@@ -112,7 +113,7 @@ func (tx *transaction) loadMeta() (found bool) {
 func (m *Machine) HighestRevision() (revision uint64) {
 	if m.begin(); !m.tx.loadMeta() {
 		m.tx.scan(records.all(), func(_, encoded []byte) bool {
-			revision = max(revision, uint64(max(decodeRecord(encoded).written.revision, 0)))
+			revision = max(revision, uint64(max(DecodeRecord(encoded).Written.Revision, 0)))
 			return true
 		})
 	}
@@ -169,3 +170,10 @@ func (m *Machine) Figures() Figures {
 }
 
 func (t *meta) charged() int64 { return t.dataBytes + t.staged.dataBytes }
+
+func (t *totals) count(key []byte, r *Record, sign int64) {
+	if r.Live() {
+		t.keys += sign
+		t.dataBytes += sign * r.Size(key)
+	}
+}

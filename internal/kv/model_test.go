@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // model keeps a whole copy of the keys at every revision.
@@ -256,7 +257,7 @@ func (m *model) checkHistory(r rig, d dice) {
 		for _, bound := range bounds {
 			inPart = inPart != (bound <= string(event.Kv.Key))
 		}
-		if event.Kv.ModRevision >= request.StartRevision && inRange(event.Kv.Key, request.Key, request.RangeEnd) && inPart {
+		if event.Kv.ModRevision >= request.StartRevision && InRange(event.Kv.Key, request.Key, request.RangeEnd) && inPart {
 			want = append(want, event)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 const (
@@ -30,15 +31,15 @@ type overtaken struct {
 }
 
 type changedKey struct {
-	at  moment
+	at  Moment
 	key []byte
 }
 
 func (c changedKey) sum() uint64 {
-	return checksum.OfNumbers(uint64(c.at.revision), uint64(c.at.step), xxh3.Hash(c.key))
+	return checksum.OfNumbers(uint64(c.at.Revision), uint64(c.at.Step), xxh3.Hash(c.key))
 }
 
-func (c changedKey) size() uint { return uint(keyOverhead + len(c.key)) }
+func (c changedKey) size() uint { return uint(KeyOverhead + len(c.key)) }
 
 func (o *overtaken) sumOfStart() uint64 { return checksum.OfNumbers(uint64(o.epoch), uint64(o.from)) }
 
@@ -59,7 +60,7 @@ func (o *overtaken) onEntry() {
 
 // add takes an item that history drops.
 func (o *overtaken) add(n historyItem) {
-	if o.entriesLeft <= 0 || n.at.revision < o.from {
+	if o.entriesLeft <= 0 || n.at.Revision < o.from {
 		return
 	}
 	c := changedKey{n.at, slices.Clone(n.key)}
@@ -67,19 +68,19 @@ func (o *overtaken) add(n historyItem) {
 	for o.bytes > maxOvertakenBytes && len(o.changes) > 0 {
 		oldest := o.changes[0]
 		o.sum -= oldest.sum() + o.sumOfStart()
-		o.changes, o.from, o.bytes = o.changes[1:], max(o.from, oldest.at.revision+1), o.bytes-oldest.size()
+		o.changes, o.from, o.bytes = o.changes[1:], max(o.from, oldest.at.Revision+1), o.bytes-oldest.size()
 		o.sum += o.sumOfStart()
 	}
 }
 
 // since returns in order the changes from a moment on, and whether those and the history are all.
-func (o *overtaken) since(start moment, state *meta) (changes []changedKey, complete bool) {
-	if o.entriesLeft <= 0 || o.epoch != state.epoch || start.revision < o.from {
+func (o *overtaken) since(start Moment, state *meta) (changes []changedKey, complete bool) {
+	if o.entriesLeft <= 0 || o.epoch != state.epoch || start.Revision < o.from {
 		return nil, false
 	}
 	sum := o.sumOfStart()
 	for _, c := range o.changes {
-		if sum += c.sum(); !c.at.before(start) && c.at.revision <= state.index {
+		if sum += c.sum(); !c.at.Before(start) && c.at.Revision <= state.index {
 			changes = append(changes, c)
 		}
 	}
@@ -88,16 +89,16 @@ func (o *overtaken) since(start moment, state *meta) (changes []changedKey, comp
 		return nil, false
 	}
 	slices.SortFunc(changes, func(a, b changedKey) int {
-		return cmp.Or(cmp.Compare(a.at.revision, b.at.revision), cmp.Compare(a.at.step, b.at.step))
+		return cmp.Or(cmp.Compare(a.at.Revision, b.at.Revision), cmp.Compare(a.at.Step, b.at.Step))
 	})
 	return changes, true
 }
 
 // eachChangeFrom is eachItemFrom, with some changes that history has dropped in their places.
-func (k *historyKeeper) eachChangeFrom(start moment, dropped []changedKey, visit func(historyItem) bool) {
+func (k *historyKeeper) eachChangeFrom(start Moment, dropped []changedKey, visit func(historyItem) bool) {
 	more := true
-	visitDropped := func(before moment) {
-		for ; more && len(dropped) > 0 && dropped[0].at.before(before); dropped = dropped[1:] {
+	visitDropped := func(before Moment) {
+		for ; more && len(dropped) > 0 && dropped[0].at.Before(before); dropped = dropped[1:] {
 			more = visit(historyItem{at: dropped[0].at, key: dropped[0].key})
 		}
 	}
@@ -106,5 +107,5 @@ func (k *historyKeeper) eachChangeFrom(start moment, dropped []changedKey, visit
 		more = more && visit(n)
 		return more
 	})
-	visitDropped(moment{revision: k.meta.index + 1})
+	visitDropped(Moment{Revision: k.meta.index + 1})
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // overtakenBackup returns the request for a backup's second page, after a compaction has dropped a change to the first.
@@ -34,11 +35,11 @@ func TestABackupGetsPastAChangeThatWasDroppedTwice(t *testing.T) {
 func TestABackupTrustsNoDroppedChangesThatAreDamagedOrIncomplete(t *testing.T) {
 	for name, harm := range map[string]func(*overtaken){
 		"a key":        func(o *overtaken) { o.changes[0].key[0] ^= 1 },
-		"a revision":   func(o *overtaken) { o.changes[0].at.revision-- },
+		"a revision":   func(o *overtaken) { o.changes[0].at.Revision-- },
 		"their number": func(o *overtaken) { o.changes = nil },
 		"their start":  func(o *overtaken) { o.from-- },
 		"too many": func(o *overtaken) {
-			o.add(historyItem{at: moment{revision: o.from + 1}, key: make([]byte, maxOvertakenBytes-keyOverhead)})
+			o.add(historyItem{at: Moment{Revision: o.from + 1}, key: make([]byte, maxOvertakenBytes-KeyOverhead)})
 		},
 		"a reader that is gone": func(o *overtaken) {
 			for range overtakenEntries {

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 func (r rig) as(owner Owner, op any) string { return show(r.doAs(owner, op)) }
@@ -38,9 +39,9 @@ func TestCorruptOwnerIsDamageAndNotAStranger(t *testing.T) {
 }
 
 func TestWriteWhoseAuthorIsCorruptIsNotConfirmed(t *testing.T) {
-	for _, by := range []author{byOperator, byClock} {
+	for _, by := range []Author{ByOperator, ByClock} {
 		r, request := newRig(t, Limits{}), encoded(add("n", 5))
-		if got := show(r.open(r.Apply([]Batch{{Data: by.append(nil, request)}}, 0).Responses[0][0], request)); got != "CHECKSUM" {
+		if got := show(r.open(r.Apply([]Batch{{Data: by.Append(nil, request)}}, 0).Responses[0][0], request)); got != "CHECKSUM" {
 			t.Errorf("author %d: %s", by, got)
 		}
 	}
@@ -55,7 +56,7 @@ func TestNameWithAllRightsHasNoAccountAndSharesItsLeases(t *testing.T) {
 		}
 	}
 	for bit := range 64 {
-		if (alice ^ 1<<bit).sane() {
+		if (alice ^ 1<<bit).Sane() {
 			t.Errorf("a flip of bit %d passes", bit)
 		}
 	}

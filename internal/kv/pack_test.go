@@ -15,6 +15,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/format"
 	"github.com/keelhaul/keelhaul/internal/base/format/golden"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 func compareAndSet(c *pb.Compare, value []byte) *pb.Request {
@@ -46,7 +47,7 @@ func gridBatch(random *rand.Rand, writes, owners int) (data []byte) {
 }
 
 func unpacked(data []byte) []byte {
-	plain, _ := unpack([]byte("earlier"), data)
+	plain, _ := Unpack([]byte("earlier"), data)
 	return plain
 }
 
@@ -73,7 +74,7 @@ func TestPackedWritesAreLittleMoreThanTheirValues(t *testing.T) {
 // Logs hold packed batches, so these bytes must unpack for as long as the format is read.
 func TestGoldenPackedBatch(t *testing.T) {
 	data := AppendRequest(gridBatch(rand.New(rand.NewPCG(7, 0)), 12, 3), []byte("no request"))
-	data = byTimers.append(data, encoded(put("a key that is quite unlike the one before", "")))
+	data = ByTimers.Append(data, encoded(put("a key that is quite unlike the one before", "")))
 	packed := golden.File(t, fmt.Sprintf("packed-%d.bin", format.Disk), func() []byte { return Pack(data) })
 	if len(packed) >= len(data) || !bytes.Equal(unpacked(packed), data) {
 		t.Error("it no longer unpacks as it did.", golden.Advice)
@@ -84,8 +85,8 @@ func TestGoldenPackedBatch(t *testing.T) {
 func TestNoRequestWithAFlippedBitIsUnpackedAsSound(t *testing.T) {
 	data := gridBatch(rand.New(rand.NewPCG(2, 0)), 8, 3)
 	sound := func(data []byte) (list []string) {
-		for by, wrapped := range requests(unpacked(data)) {
-			if _, err := pb.UnwrapRequest(wrapped); err == nil && Owner(by).sane() {
+		for by, wrapped := range Requests(unpacked(data)) {
+			if _, err := pb.UnwrapRequest(wrapped); err == nil && Owner(by).Sane() {
 				list = append(list, fmt.Sprint(by, wrapped))
 			}
 		}
@@ -127,14 +128,14 @@ func TestRequestWithAWrongChecksumFailsAloneInAPackedBatch(t *testing.T) {
 func TestRequestsOfEverySizeAndShapeSurvivePacking(t *testing.T) {
 	var data []byte
 	txn := new(pb.TxnRequest)
-	for i := range 2 * maxShapes {
+	for i := range 60 { // twice as many shapes as a batch can name
 		txn.Compare = append(txn.Compare, &pb.Compare{Key: bytes.Repeat([]byte{'k'}, i%3*i), Number: int64(i) << (i % 4 * 19)})
 		deep := &pb.Request{Op: &pb.Request_Txn{Txn: new(pb.TxnRequest)}}
 		for range i {
 			deep = &pb.Request{Op: &pb.Request_Txn{Txn: &pb.TxnRequest{Failure: []*pb.Op{{Op: &pb.Op_Txn{Txn: deep.GetTxn()}}}}}}
 		}
 		for _, request := range []*pb.Request{deep, {Op: &pb.Request_Txn{Txn: txn}}, compareAndSet(&pb.Compare{Key: []byte("k"), Number: -1}, make([]byte, i*i*5))} {
-			data = author(i/3*(i%5)).append(data, pb.WrapRequest(request))
+			data = Author(i/3*(i%5)).Append(data, pb.WrapRequest(request))
 		}
 	}
 	data = append(gridBatch(rand.New(rand.NewPCG(3, 0)), 500, 1), data...) // so that packing is worth it
@@ -145,11 +146,11 @@ func TestRequestsOfEverySizeAndShapeSurvivePacking(t *testing.T) {
 
 // The requests are sound, so that they are taken apart, and repeated, so that packing is worth it.
 func FuzzPack(f *testing.F) {
-	for by, wrapped := range requests(gridBatch(rand.New(rand.NewPCG(4, 0)), 6, 2)) {
+	for by, wrapped := range Requests(gridBatch(rand.New(rand.NewPCG(4, 0)), 6, 2)) {
 		f.Add(uint64(by), wrapped[:len(wrapped)-pb.ChecksumSize], wrapped[:len(wrapped)-pb.ChecksumSize])
 	}
 	f.Fuzz(func(t *testing.T, by uint64, first, second []byte) {
-		data := slices.Repeat(AppendRequest(author(by).append(nil, withChecksum(first)), withChecksum(second)), 4)
+		data := slices.Repeat(AppendRequest(Author(by).Append(nil, withChecksum(first)), withChecksum(second)), 4)
 		if got := unpacked(Pack(data)); !bytes.Equal(got, data) {
 			t.Fatalf("%x came back as %x", data, got)
 		}
@@ -181,7 +182,7 @@ func BenchmarkPack(b *testing.B) {
 			var buffer []byte
 			for name, work := range map[string]func(i int){
 				"pack":   func(i int) { Pack(batches[i]) },
-				"unpack": func(i int) { _, buffer = unpack(buffer[:0], packed[i]) },
+				"unpack": func(i int) { _, buffer = Unpack(buffer[:0], packed[i]) },
 			} {
 				b.Run(fmt.Sprintf("%d owners/%d writes/%s", owners, writes, name), func(b *testing.B) {
 					for i := 0; b.Loop(); i++ {

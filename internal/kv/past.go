@@ -1,13 +1,17 @@
 package kv
 
-import "bytes"
+import (
+	"bytes"
+
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
+)
 
 // rewind returns the record that a key had at a revision, given a later one.
-func (k *historyKeeper) rewind(r record, revision int64) record {
-	for r.written.revision > revision && k.spend(itemWork) {
-		earlier := decodeRecord(k.replacedAt(r.oldestChangeAfter(revision)))
-		if !earlier.written.before(r.written) {
-			return record{} // a corrupt chain, which must not loop
+func (k *historyKeeper) rewind(r Record, revision int64) Record {
+	for r.Written.Revision > revision && k.spend(itemWork) {
+		earlier := DecodeRecord(k.replacedAt(r.OldestChangeAfter(revision)))
+		if !earlier.Written.Before(r.Written) {
+			return Record{} // a corrupt chain, which must not loop
 		}
 		r = earlier
 	}
@@ -15,9 +19,9 @@ func (k *historyKeeper) rewind(r record, revision int64) record {
 }
 
 // replacedAt returns the record that the change at a moment replaced.
-func (k *historyKeeper) replacedAt(at moment) (encoded []byte) {
-	if pending := k.request.pending; at.revision > k.meta.index && uint64(at.step) < uint64(len(pending)) {
-		return pending[at.step].before
+func (k *historyKeeper) replacedAt(at Moment) (encoded []byte) {
+	if pending := k.request.pending; at.Revision > k.meta.index && uint64(at.Step) < uint64(len(pending)) {
+		return pending[at.Step].Before
 	}
 	k.eachItemFrom(at, func(n historyItem) bool {
 		if n.at == at {
@@ -37,8 +41,8 @@ func (k *recordKeeper) eachPast(key, end []byte, revision int64, onlyCounting fu
 	k.history.savePage()
 	going := k.withinLimit()
 	offer := func(stored, encoded []byte) bool {
-		found := decodeRecord(encoded)
-		if livedThen := found.live() && found.created <= revision; !livedThen || !onlyCounting() {
+		found := DecodeRecord(encoded)
+		if livedThen := found.Live() && found.Created <= revision; !livedThen || !onlyCounting() {
 			found = k.history.rewind(found, revision)
 		}
 		going = k.withinLimit() && (!k.endings.liveAt(&found, revision) || visit(stored[1:], found))

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // A session ends with its client's process, and may be evicted. A producer's name and sequence are the
@@ -12,15 +13,6 @@ import (
 // the latest write of each. Their rows are in producer_rows.go.
 //
 // Invariant: a producer's row and the keys that its write changed are written by one request, or neither is.
-
-const (
-	// MaxProducerName is the length of a producer's longest name.
-	MaxProducerName = 128
-	// maxProducerResponse bounds the encoded response to a producer's write.
-	maxProducerResponse = 4 << 10
-	// maxReleased bounds the keys that each comparison is looked for among.
-	maxReleased = 128
-)
 
 // producerKeeper owns the producers, and the clients' shares of their pool.
 type producerKeeper struct {
@@ -37,14 +29,6 @@ type production struct {
 // disowns reports whether a comparison is of a lock's key that the sender has given up.
 func (r *request) disowns(c *pb.Compare) bool {
 	return len(c.RangeEnd) == 0 && slices.ContainsFunc(r.released, func(key []byte) bool { return bytes.Equal(key, c.Key) })
-}
-
-func isProducerName(name []byte) bool { return len(name) > 0 && len(name) <= MaxProducerName }
-
-func validateProducer(r *pb.Request) pb.Error {
-	writesKeys := r.GetPut() != nil || r.GetDeleteRange() != nil || r.GetAdd() != nil || writes(r.GetTxn())
-	fenceFits := len(r.Producer.Released) <= maxReleased && (!r.Producer.Fenced || r.GetTxn() != nil && len(r.GetTxn().Failure) == 0)
-	return unless(writesKeys && fenceFits && isProducerName(r.Producer.Name) && r.Producer.Sequence > 0, pb.Error_ERROR_INVALID_PRODUCER)
 }
 
 // productOf is the part of a producer's request that a repeat must have too.
@@ -65,7 +49,7 @@ func (k *producerKeeper) start(r *pb.Request, response *pb.Response) *production
 	k.chargeResponse(len(bare))
 	sum := bare[len(bare)-pb.ChecksumSize:]
 	switch latest := k.find(r.Producer.Name); {
-	case latest != nil && !k.named.sameName(Owner(latest.Owner)):
+	case latest != nil && !k.named.SameName(Owner(latest.Owner)):
 		response.Error = pb.Error_ERROR_PRODUCER_TAKEN
 	case r.Producer.Follows > latest.GetSequence() && (k.salvage == nil || !k.salvage.requestTouchedLoss()): // a row that a salvage cannot read proves nothing
 		response.Error = pb.Error_ERROR_SEQUENCE_LOST
@@ -91,7 +75,7 @@ func (k *producerKeeper) prepare(p *production, response *pb.Response) {
 		return
 	}
 	kept := &pb.Response{Header: &pb.Header{Epoch: uint64(k.meta.epoch), Index: uint64(k.revision())}, Result: response.Result}
-	if kept.SizeVT() > maxProducerResponse {
+	if kept.SizeVT() > MaxProducerResponse {
 		k.fail(pb.Error_ERROR_RESPONSE_TOO_LARGE)
 		return
 	}
@@ -122,7 +106,7 @@ func (k *producerKeeper) list(name []byte) *pb.ProducerListResponse {
 		rows = producers.between(name, nil)
 	}
 	k.each(rows, func(p *pb.SavedProducer) bool {
-		if k.client.sees(Owner(p.Owner)) {
+		if k.client.Sees(Owner(p.Owner)) {
 			response.Producers = append(response.Producers, &pb.Producer{Name: k.keep(p.Name), Sequence: p.Sequence})
 			return k.reserve(len(p.Name))
 		}
@@ -138,7 +122,7 @@ func (k *producerKeeper) retire(name []byte) *pb.ProducerRetireResponse {
 	p := k.find(name)
 	switch {
 	case p == nil || k.abandoned(): // no roll-back would bring the row back
-	case !k.client.sees(Owner(p.Owner)):
+	case !k.client.Sees(Owner(p.Owner)):
 		k.fail(pb.Error_ERROR_PRODUCER_TAKEN)
 	default:
 		k.count(p, -1)

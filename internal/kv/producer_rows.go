@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // Producers count against the quota, and have a pool of their own, which is shared by the rule of accounts.go.
@@ -12,31 +13,15 @@ import (
 // Invariant: meta.producerBytes and the rows of producerShares are sums of ProducerBytes.
 // Restored: as the accounts are. A sum that comes out differently then is how a reset knows that it has lost some.
 
-// MaxProducerBytes is the size of that pool, under the default limits.
-const MaxProducerBytes = defaultResponseBytes / 2
-
-// ProducerBytes returns what a producer is charged. It counts whole blocks, so that most writes leave the sums alone.
-func ProducerBytes(p *pb.SavedProducer) int64 {
-	const block = 64
-	if p == nil {
-		return 0
-	}
-	return int64(keyOverhead+len(p.Name)+len(p.RequestChecksum)+len(p.Response)+block-1) / block * block
-}
-
-func isSoundProducer(p *pb.SavedProducer) bool {
-	return isProducerName(p.GetName()) && p.Sequence > 0 && len(p.RequestChecksum) == pb.ChecksumSize && len(p.Response) <= maxProducerResponse
-}
-
 func appendProducer(row []byte, p *pb.SavedProducer) []byte {
-	return appendBytes(appendBytes(appendNumbers(row, int64(p.Sequence), int64(p.Owner)), p.RequestChecksum), p.Response)
+	return AppendBytes(AppendBytes(AppendNumbers(row, int64(p.Sequence), int64(p.Owner)), p.RequestChecksum), p.Response)
 }
 
 // decodeProducer returns nil for a row that is missing or malformed. The result shares the row's bytes.
 func decodeProducer(name, row []byte) *pb.SavedProducer {
-	in := reader{rest: row}
-	p := &pb.SavedProducer{Name: name, Sequence: uint64(in.number()), Owner: uint64(in.number()), RequestChecksum: in.bytes(), Response: in.bytes()}
-	if in.broken || !isSoundProducer(p) {
+	in := Reader{Rest: row}
+	p := &pb.SavedProducer{Name: name, Sequence: uint64(in.Number()), Owner: uint64(in.Number()), RequestChecksum: in.Bytes(), Response: in.Bytes()}
+	if in.Broken || !IsSoundProducer(p) {
 		return nil
 	}
 	return p
@@ -57,13 +42,13 @@ func (k *producerKeeper) each(rows span, visit func(*pb.SavedProducer) bool) {
 // shareOf returns what a client with limited rights holds of the pool.
 func (k *producerKeeper) shareOf(owner Owner) int64 {
 	row, _ := k.store.Get(k.key(producerShares, nil, int64(owner)))
-	in := reader{rest: row}
-	return in.number()
+	in := Reader{Rest: row}
+	return in.Number()
 }
 
 // count updates the sums for a producer's row that comes (+1) or goes (-1).
 func (k *producerKeeper) count(p *pb.SavedProducer, sign int64) {
-	size, owner := sign*ProducerBytes(p), Owner(p.GetOwner()).limited()
+	size, owner := sign*ProducerBytes(p), Owner(p.GetOwner()).Limited()
 	k.meta.producerBytes += size
 	k.meta.dataBytes += size
 	if owner == 0 {
@@ -71,7 +56,7 @@ func (k *producerKeeper) count(p *pb.SavedProducer, sign int64) {
 	}
 	k.accounts.add(owner, account{dataBytes: size})
 	if held := k.shareOf(owner) + size; held > 0 {
-		k.store.Put(k.key(producerShares, nil, int64(owner)), appendNumbers(nil, held))
+		k.store.Put(k.key(producerShares, nil, int64(owner)), AppendNumbers(nil, held))
 	} else {
 		k.store.Delete(k.key(producerShares, nil, int64(owner)))
 	}

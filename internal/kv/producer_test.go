@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 func once(name string, sequence uint64, op any) *pb.Request {
@@ -119,7 +120,7 @@ func (model producerModel) step(r rig, random *rand.Rand) string {
 
 	got, want := r.doAs(owner, request), &pb.Response{Header: &pb.Header{Epoch: model.plain.Epoch(), Index: model.plain.Index()}}
 	switch sequence := request.Producer.GetSequence(); {
-	case known && client != latest.client && (sequence > 0 || owner.limited() != 0):
+	case known && client != latest.client && (sequence > 0 || owner.Limited() != 0):
 		want.Error = pb.Error_ERROR_PRODUCER_TAKEN
 	case sequence == 0:
 		want.Result = &pb.Response_ProducerRetire{ProducerRetire: &pb.ProducerRetireResponse{Found: known}}

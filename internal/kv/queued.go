@@ -1,20 +1,19 @@
 package kv
 
-import pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+import (
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
+)
 
 // A key's attachment to its lease can bear a note for package queue: see PutRequest.queued_at.
 // It goes with the key or its lease, and a repair drops it.
-
-func onlyNotes(r *pb.PutRequest) bool {
-	return r.GetQueuedAt() != 0 && r.IgnoreValue && r.IgnoreLease && !r.Anew
-}
 
 func (k *recordKeeper) noteQueued(r *pb.PutRequest) {
 	if r.QueuedAt == 0 || k.failed() {
 		return
 	}
 	k.aside(2, func() {
-		if lease := k.current(r.Key).lease; lease != 0 {
+		if lease := k.current(r.Key).Lease; lease != 0 {
 			k.store.Put(k.key(attachments, r.Key, lease), encodeQueued(r.QueuedAt))
 		}
 	})
@@ -24,7 +23,7 @@ func encodeQueued(at int64) []byte {
 	if at == 0 {
 		return nil
 	}
-	return appendNumbers(nil, at)
+	return AppendNumbers(nil, at)
 }
 
 func (k *recordKeeper) queuedAt(kv *pb.KeyValue) int64 {
@@ -36,8 +35,8 @@ func (k *recordKeeper) queuedAt(kv *pb.KeyValue) int64 {
 		return 0
 	}
 	row, _ := k.store.Get(attachment)
-	in := reader{rest: row}
-	return in.number()
+	in := Reader{Rest: row}
+	return in.Number()
 }
 
 func (o *operations) leaseTTL(kv *pb.KeyValue) int64 {

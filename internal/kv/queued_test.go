@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 func TestANoteOnAPlaceTakesNoRevisionAndOutlivesARestore(t *testing.T) {

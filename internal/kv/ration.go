@@ -1,6 +1,9 @@
 package kv
 
-import pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+import (
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
+)
 
 // Every replica applies every entry, and again at each replay, so an entry's time
 // and memory must be bounded whatever it holds.
@@ -46,6 +49,30 @@ const (
 // expense is an amount of work and bytes: either a limit, or what has been spent.
 type expense struct{ work, bytes int64 }
 
+// validationWork is the charge for decoding and validating a request of a size.
+func validationWork(r *pb.Request, size int) int64 {
+	parts, writes := countParts(r.GetTxn())
+	writes = min(writes, MaxNestedOps)
+	duplicates := writes*writes/2/comparisonsPerWork + writes*int64(size)/2/comparedBytesPerWork
+	return int64(size/decodedBytesPerWork) + parts*itemWork + duplicates
+}
+
+// countParts returns a transaction's comparisons and operations at all depths, and how many of them write.
+func countParts(r *pb.TxnRequest) (parts, writes int64) {
+	parts = int64(len(r.GetCompare()) + len(r.GetSuccess()) + len(r.GetFailure()))
+	for _, ops := range [...][]*pb.Op{r.GetSuccess(), r.GetFailure()} {
+		for _, op := range ops {
+			if nested := op.GetTxn(); nested != nil {
+				nestedParts, nestedWrites := countParts(nested)
+				parts, writes = parts+nestedParts, writes+nestedWrites
+			} else if op.GetRange() == nil {
+				writes++
+			}
+		}
+	}
+	return parts, writes
+}
+
 // meter is what a transaction has spent, beside the work that the store counts.
 type meter struct {
 	share      expense
@@ -82,7 +109,7 @@ func (tx *transaction) withinLimit() bool { return tx.spend(0) }
 
 // reserve takes room in the response for one item, and reports whether there was any.
 func (tx *transaction) reserve(bytes int) bool {
-	tx.request.room -= int64(keyOverhead + bytes)
+	tx.request.room -= int64(KeyOverhead + bytes)
 	if tx.request.room < 0 {
 		tx.fail(pb.Error_ERROR_TOO_MUCH_WORK)
 		return false
@@ -143,9 +170,6 @@ func (tx *transaction) hasSpent(limit expense) bool {
 }
 
 func (tx *transaction) shareIsSpent() bool { return tx.hasSpent(tx.share) }
-
-// MaxRenewalBytes bounds a wrapped renewal. A larger one has been padded, and counts as any other write.
-const MaxRenewalBytes = 256
 
 // isPlainRenewal reports whether a request is exempt from the ceiling and from its name's budget. A renewal
 // outside a session is: it touches only the small rows of leases, and a lock may depend on it.

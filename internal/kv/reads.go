@@ -4,6 +4,7 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // The log waits while a batch of reads runs. Limits on work bound that wait only on a machine of
@@ -32,7 +33,7 @@ type readBatch struct {
 func (b *readBatch) answer(data []byte) (responses [][]byte) {
 	var spent time.Duration
 	lap := laps(b.Clock)
-	for author, wrapped := range requests(data) {
+	for author, wrapped := range Requests(data) {
 		responses = append(responses, b.read(wrapped, author, spent))
 		took := lap()
 		spent += min(took, readTurn) // so the reads behind one long read still get their rations
@@ -48,7 +49,7 @@ func (b *readBatch) answer(data []byte) (responses [][]byte) {
 func (b *readBatch) answerIfCheap(data []byte) (responses [][]byte) {
 	var spent time.Duration
 	lap := laps(b.Clock)
-	for author, wrapped := range requests(data) {
+	for author, wrapped := range Requests(data) {
 		b.tx.request.failure = pb.Error_ERROR_NONE
 		responses = append(responses, b.read(wrapped, author, readTurn))
 		if spent += lap(); b.tx.request.failure == pb.Error_ERROR_BUSY || spent > readTurn {
@@ -95,7 +96,7 @@ func (tx *transaction) timeRead(r *pb.Request) func() {
 }
 
 // read answers one request of a batch that has already taken some time.
-func (b *readBatch) read(wrapped []byte, author author, spent time.Duration) []byte {
+func (b *readBatch) read(wrapped []byte, author Author, spent time.Duration) []byte {
 	tx := b.tx
 	b.clearCall()
 	b.proveMeta()

@@ -2,10 +2,12 @@ package kv
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // reaper ends leases, with their keys: when they are revoked, or when a majority has timed them out. It owns no table.
@@ -30,7 +32,7 @@ func (p *reaper) begin() { p.expiryWork, p.lateWork = 0, 0 }
 // zero: clients no longer find it, and it runs out again at once, a slice of keys each time. See endings.go.
 func (p *reaper) revoke(id int64) (finished bool) {
 	l, found := p.leases.find(id)
-	if !found || !p.client.sees(l.owner) {
+	if !found || !p.client.Sees(l.owner) {
 		p.fail(pb.Error_ERROR_LEASE_NOT_FOUND)
 		return false
 	}
@@ -42,7 +44,7 @@ func (p *reaper) revoke(id int64) (finished bool) {
 	if begins && p.request.deletion == pb.AuditKind_AUDIT_KIND_REVOKE && !p.audit.admitsRevocation(id) {
 		return false
 	}
-	p.request.maxWork = min(p.request.maxWork, p.limits.maxWorkFor(l.owner.limited()))
+	p.request.maxWork = min(p.request.maxWork, p.limits.maxWorkFor(l.owner.Limited()))
 	if l.ttl == 0 {
 		p.request.maxWork = min(p.request.maxWork, p.limits.sliceWork())
 	}
@@ -69,13 +71,33 @@ func (p *reaper) revoke(id int64) (finished bool) {
 	return finished
 }
 
+// mayWriteAttached reports whether the client may write every key of a lease. It looks at one key for each prefix.
+func (p *reaper) mayWriteAttached(id int64) bool {
+	attached := attachments.under(id)
+	var allowed [][]byte
+	for in := (Reader{Rest: p.writable}); in.More(); {
+		allowed = append(allowed, slices.Concat(attached.from, in.Bytes()))
+	}
+	slices.SortFunc(allowed, bytes.Compare)
+	for _, prefix := range allowed {
+		if bytes.Compare(prefix, attached.from) < 0 {
+			continue // it is within the last
+		}
+		if p.holdsRows(span{attached.from, prefix}) {
+			return false
+		}
+		attached.from = afterPrefix(prefix)
+	}
+	return !p.holdsRows(attached)
+}
+
 // removeAttached deletes a lease's keys until the request reaches a limit, and reports whether none is left.
 func (p *reaper) removeAttached(id int64) (finished bool) {
 	attached := attachments.under(id)
 	var size int64
 	p.scan(attached, func(stored, _ []byte) bool {
 		key := bytes.TrimPrefix(stored, attached.from)
-		p.aside(1, func() { size += changeSize(key, p.keys.current(key).encoded, nil) })
+		p.aside(1, func() { size += changeSize(key, p.keys.current(key).Encoded, nil) })
 		return size < p.roomForChanges() && p.requestWork() < p.request.maxWork/4
 	})
 	p.expectChanges(min(size, p.roomForChanges()))
@@ -96,7 +118,7 @@ func (p *reaper) sweep(id int64, key []byte) (swept bool) {
 	if !p.hasRoomFor(key, &found) {
 		return false
 	}
-	if found.onLease(id) {
+	if found.OnLease(id) {
 		p.keys.remove(key, found)
 	} else {
 		p.keys.detach(key, id) // a stale attachment, which would otherwise come first in every slice
@@ -105,9 +127,9 @@ func (p *reaper) sweep(id int64, key []byte) (swept bool) {
 }
 
 // hasRoomFor lets a request delete its first key whatever work that takes.
-func (p *reaper) hasRoomFor(key []byte, found *record) bool {
+func (p *reaper) hasRoomFor(key []byte, found *Record) bool {
 	switch {
-	case changeSize(key, found.encoded, nil) > p.roomForChanges():
+	case changeSize(key, found.Encoded, nil) > p.roomForChanges():
 		p.onBytesDecided()
 		return false
 	case p.requestWork() > p.request.maxWork:
@@ -125,7 +147,7 @@ func (p *reaper) countVotes(r *pb.ExpiryVotes, seat int) {
 	}
 	for _, vote := range r.Votes {
 		l, found := p.leases.find(vote.Id)
-		if !found || uint64(l.renewal) != vote.Renewal || p.meta.restoring != 0 && vote.Id != restoreLease {
+		if !found || uint64(l.renewal) != vote.Renewal || p.meta.restoring != 0 && vote.Id != RestoreLease {
 			continue
 		}
 		if p.votesHaveLapsed(l) {
@@ -154,7 +176,7 @@ func (p *reaper) votesHaveLapsed(l lease) bool {
 //
 // A small lease still ends then, on a ration, so that large ones delay nobody's locks.
 func (p *reaper) expire(id int64, l lease) bool {
-	late, owner := p.expiryWork > p.limits.sliceWork(), l.owner.limited()
+	late, owner := p.expiryWork > p.limits.sliceWork(), l.owner.Limited()
 	if late && (l.ttl == 0 || !p.hasRationLeft(owner)) || p.hasSpent(p.limits.ceiling()) {
 		p.workDecided = true
 		return false
@@ -192,8 +214,8 @@ func (p *reaper) finishEndings() {
 		attached := attachments.under(e.lease)
 		for stored := range p.keysOf(attached, nil) {
 			key := bytes.TrimPrefix(stored, attached.from)
-			if found := p.keys.current(key); found.lease == e.lease {
-				p.keys.replace(key, &found, new(record))
+			if found := p.keys.current(key); found.Lease == e.lease {
+				p.keys.replace(key, &found, new(Record))
 			}
 		}
 		if l, found := p.leases.find(e.lease); found {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // recordKeeper owns the keys: their records, their tombstones and their attachments to leases. Every
@@ -19,22 +20,22 @@ type recordKeeper struct {
 
 // current returns a key's record if it is live. Like all that comes from the
 // store, its bytes last until the next write.
-func (k *recordKeeper) current(key []byte) record {
+func (k *recordKeeper) current(key []byte) Record {
 	encoded, _ := k.store.Get(k.key(records, key))
-	return decodeRecord(encoded)
+	return DecodeRecord(encoded)
 }
 
 // latest returns a key's record or its tombstone.
-func (k *recordKeeper) latest(key []byte) record {
+func (k *recordKeeper) latest(key []byte) Record {
 	encoded, found := k.store.Get(k.key(records, key))
 	if !found {
 		encoded, _ = k.store.Get(k.key(tombstones, key))
 	}
-	return decodeRecord(encoded)
+	return DecodeRecord(encoded)
 }
 
 // visitor is called for each live record until it returns false. The bytes belong to the store.
-type visitor func(key []byte, found record) bool
+type visitor func(key []byte, found Record) bool
 
 func (k *recordKeeper) eachCurrent(key, end []byte, visit visitor) {
 	if !k.withinLimit() {
@@ -47,35 +48,35 @@ func (k *recordKeeper) eachCurrent(key, end []byte, visit visitor) {
 		return
 	}
 	k.scan(records.between(key, end), func(stored, encoded []byte) bool {
-		found := decodeRecord(encoded)
+		found := DecodeRecord(encoded)
 		return k.withinLimit() && (!k.endings.liveAt(&found, k.meta.index) || visit(stored[1:], found))
 	})
 }
 
 // set takes created only for a key that is not live.
-func (k *recordKeeper) set(key []byte, before *record, value []byte, lease, created int64) {
-	after := record{created: before.created, version: before.version + 1, lease: lease, owner: k.client, value: value}
-	if !before.live() {
-		after.created = created
+func (k *recordKeeper) set(key []byte, before *Record, value []byte, lease, created int64) {
+	after := Record{Created: before.Created, Version: before.Version + 1, Lease: lease, Owner: k.client, Value: value}
+	if !before.Live() {
+		after.Created = created
 	}
 	k.write(key, before, &after)
 }
 
-func (k *recordKeeper) remove(key []byte, before record) {
-	k.write(key, &before, &record{created: k.firstMoment().revision})
+func (k *recordKeeper) remove(key []byte, before Record) {
+	k.write(key, &before, &Record{Created: k.firstMoment().Revision})
 }
 
 // write makes one change of the current request, or fails the request if it has made too many.
-func (k *recordKeeper) write(key []byte, before, after *record) {
+func (k *recordKeeper) write(key []byte, before, after *Record) {
 	if k.meta.audited && !k.audit.admits(key) {
 		return
 	}
-	size := changeSize(key, before.encoded, after.value)
+	size := changeSize(key, before.Encoded, after.Value)
 	if size > k.roomForChanges() {
 		k.fail(pb.Error_ERROR_TOO_MUCH_WORK)
 		return
 	}
-	if after.size(key) > before.size(key) && k.crowded() { // a roll-back would leave the chunk split
+	if after.Size(key) > before.Size(key) && k.crowded() { // a roll-back would leave the chunk split
 		k.fail(pb.Error_ERROR_NO_SPACE)
 		return
 	}
@@ -84,35 +85,35 @@ func (k *recordKeeper) write(key []byte, before, after *record) {
 	}
 	k.store.Charge(itemWork + size/copiedBytesPerWork)
 	k.expectChanges(size)
-	after.written = k.firstMoment()
-	after.written.step += int64(len(k.request.pending))
-	after.shortcuts = before.appendShortcuts(reuse(k.rowBuffer), after.written.revision)
-	k.rowBuffer = after.appendHead(after.shortcuts)
-	c := k.appendChange(key, before.encoded, k.rowBuffer[len(after.shortcuts):], after.value)
+	after.Written = k.firstMoment()
+	after.Written.Step += int64(len(k.request.pending))
+	after.Shortcuts = before.AppendShortcuts(reuse(k.rowBuffer), after.Written.Revision)
+	k.rowBuffer = after.AppendHead(after.Shortcuts)
+	c := k.appendChange(key, before.Encoded, k.rowBuffer[len(after.Shortcuts):], after.Value)
 	k.request.pending = append(k.request.pending, c)
-	after.encoded = c.after
+	after.Encoded = c.After
 	k.replace(key, before, after)
 }
 
 // replace changes a key's record in the store, with all that follows from it.
 // Swapping before and after undoes it.
-func (k *recordKeeper) replace(key []byte, before, after *record) {
-	if after.live() {
-		k.store.Put(k.key(records, key), after.encoded)
-	} else if before.live() {
+func (k *recordKeeper) replace(key []byte, before, after *Record) {
+	if after.Live() {
+		k.store.Put(k.key(records, key), after.Encoded)
+	} else if before.Live() {
 		k.store.Delete(k.key(records, key))
 	}
-	if after.tombstone() {
-		k.store.Put(k.key(tombstones, key), after.encoded)
-	} else if before.tombstone() {
+	if after.Tombstone() {
+		k.store.Put(k.key(tombstones, key), after.Encoded)
+	} else if before.Tombstone() {
 		k.store.Delete(k.key(tombstones, key))
 	}
-	if before.lease != after.lease {
-		if before.lease != 0 {
-			k.detach(key, before.lease)
+	if before.Lease != after.Lease {
+		if before.Lease != 0 {
+			k.detach(key, before.Lease)
 		}
-		if after.lease != 0 {
-			k.store.Put(k.key(attachments, key, after.lease), nil)
+		if after.Lease != 0 {
+			k.store.Put(k.key(attachments, key, after.Lease), nil)
 		}
 	}
 	k.accounts.countRecords(key, before, after)
@@ -126,7 +127,7 @@ func (k *recordKeeper) detach(key []byte, lease int64) {
 func (k *recordKeeper) commit() {
 	if len(k.request.pending) > 0 {
 		first := k.firstMoment()
-		if k.history.remember(k.request.pending, first); first.step == 0 {
+		if k.history.remember(k.request.pending, first); first.Step == 0 {
 			k.history.addRevision(k.changes[k.request.changesBefore:])
 		}
 		k.audit.record(k.request.pending)
@@ -140,8 +141,8 @@ func (k *recordKeeper) commit() {
 
 func (k *recordKeeper) rollBack() {
 	for _, c := range slices.Backward(k.request.pending) {
-		before, after := decodeRecord(c.before), decodeRecord(c.after)
-		k.replace(c.key, &after, &before)
+		before, after := DecodeRecord(c.Before), DecodeRecord(c.After)
+		k.replace(c.Key, &after, &before)
 	}
 	k.changes = k.changes[:k.request.changesBefore]
 	k.forgetPending()
@@ -159,7 +160,7 @@ func (k *recordKeeper) trimHistory() {
 func (k *recordKeeper) dropTombstones(deletions []historyItem) {
 	for _, n := range deletions {
 		key := k.key(tombstones, n.key)
-		if encoded, found := k.store.Get(key); found && decodeRecord(encoded).written == n.at {
+		if encoded, found := k.store.Get(key); found && DecodeRecord(encoded).Written == n.at {
 			k.store.Delete(key)
 		}
 	}

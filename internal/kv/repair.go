@@ -1,6 +1,9 @@
 package kv
 
-import "github.com/keelhaul/keelhaul/internal/storage/merkle"
+import (
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
+	"github.com/keelhaul/keelhaul/internal/storage/merkle"
+)
 
 // repairWorkPerByte is more than repair can need for each byte of the store. Tiny keys on leases need most.
 const repairWorkPerByte = 8
@@ -24,18 +27,18 @@ func (m *Machine) repair() (dropped []merkle.Range) {
 
 // repair counts the keys again, and attaches them. It returns the ranges from which it dropped malformed rows.
 func (k *recordKeeper) repair() (dropped []merkle.Range) {
-	inOrder := func(r *record) bool {
-		return 0 < r.created && r.created <= r.written.revision && r.written.revision <= k.meta.index
+	inOrder := func(r *Record) bool {
+		return 0 < r.Created && r.Created <= r.Written.Revision && r.Written.Revision <= k.meta.index
 	}
 	written := map[Owner]int64{} // for the accounts, since a scan may not write
-	count := func(key []byte, r *record) {
-		if k.meta.count(key, r, +1); r.owner != 0 {
-			written[r.owner] += r.size(key)
+	count := func(key []byte, r *Record) {
+		if k.meta.count(key, r, +1); r.Owner != 0 {
+			written[r.Owner] += r.Size(key)
 		}
 	}
 	doubtful := k.keysOf(records.all(), func(key, encoded []byte) bool {
-		r := decodeRecord(encoded)
-		if r.version > 0 && len(key) > 1 && r.lease == 0 && inOrder(&r) && !r.isTrace() {
+		r := DecodeRecord(encoded)
+		if r.Version > 0 && len(key) > 1 && r.Lease == 0 && inOrder(&r) && !isTrace(&r) {
 			count(key[1:], &r)
 			return false
 		}
@@ -43,22 +46,22 @@ func (k *recordKeeper) repair() (dropped []merkle.Range) {
 	})
 	for key := range doubtful {
 		r := k.current(key[1:])
-		if r.version <= 0 || len(key) == 1 {
+		if r.Version <= 0 || len(key) == 1 {
 			dropped = append(dropped, k.discard(key))
 			continue
 		}
-		if _, found := k.leases.find(r.lease); r.lease != 0 && !found || r.isTrace() {
+		if _, found := k.leases.find(r.Lease); r.Lease != 0 && !found || isTrace(&r) {
 			// The key's lease is gone, or its value. If the key stayed, it could be a lock that never expires.
 			k.store.Delete(key)
 			continue
 		}
 		count(key[1:], &r)
 		if !inOrder(&r) {
-			r.created, r.written, r.shortcuts = k.meta.index, moment{revision: k.meta.index}, nil
-			k.store.Put(key, append(r.appendHead(nil), r.value...))
+			r.Created, r.Written, r.Shortcuts = k.meta.index, Moment{Revision: k.meta.index}, nil
+			k.store.Put(key, append(r.AppendHead(nil), r.Value...))
 		}
-		if r.lease != 0 {
-			k.store.Put(k.key(attachments, key[1:], r.lease), nil)
+		if r.Lease != 0 {
+			k.store.Put(k.key(attachments, key[1:], r.Lease), nil)
 		}
 	}
 	k.accounts.addWritten(written)

@@ -3,6 +3,7 @@ package kv
 import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // No other replica runs a read. So from the proof of a chunk until the reply has its checksum, nothing guards

@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/slow"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 func TestAFlipBetweenAChunksProofAndTheReplysChecksumChangesNoAnswer(t *testing.T) {
@@ -23,7 +24,7 @@ func TestAFlipBetweenAChunksProofAndTheReplysChecksumChangesNoAnswer(t *testing.
 		r.fill(70_000, sized("k", 50))
 		want := r.Read(encoded(request))
 		r.Tick(0)
-		value, flipped := r.Machine.keys.current(text("k")).value, false
+		value, flipped := r.Machine.keys.current(text("k")).Value, false
 		r.Progress = func() {
 			if !flipped {
 				value[0], flipped = value[0]^1, true
@@ -43,7 +44,7 @@ func TestAFlipBetweenAChunksProofAndItsCountChangesNoAnswer(t *testing.T) {
 	request := encoded(&pb.RangeRequest{Key: text("k"), RangeEnd: text("l"), Limit: 1})
 	want := r.Read(request)
 	var keys [][]byte
-	r.Machine.keys.eachCurrent(text("k"), text("l"), func(key []byte, _ record) bool { keys = append(keys, key); return true })
+	r.Machine.keys.eachCurrent(text("k"), text("l"), func(key []byte, _ Record) bool { keys = append(keys, key); return true })
 	ahead := sort.Search(len(keys), func(i int) bool {
 		r.Tick(0)
 		r.Progress = sync.OnceFunc(func() { keys[i][0] = 'k' ^ 4 })

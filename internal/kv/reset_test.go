@@ -15,6 +15,7 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
@@ -217,7 +218,7 @@ func TestLostRangesBecomeClientsKeys(t *testing.T) {
 	}
 	told := lostKeys(many)
 	for _, lost := range many {
-		if !slices.ContainsFunc(told, func(r *pb.KeyRange) bool { return inRange(lost.From[1:], r.Start, r.End) }) {
+		if !slices.ContainsFunc(told, func(r *pb.KeyRange) bool { return InRange(lost.From[1:], r.Start, r.End) }) {
 			t.Fatalf("%q is not told", lost.From)
 		}
 	}
@@ -361,7 +362,7 @@ func FuzzApply(f *testing.F) {
 			!bytes.Equal(pb.WrapResponse(before, nil), pb.WrapResponse(after, nil)) {
 			t.Fatalf("keys changed, with response %v", response)
 		}
-		r.Apply([]Batch{{Data: byTimers.append(nil, wrapped)}, {Data: body}, claimOf(1), claimOf(1, body...)}, 0)
+		r.Apply([]Batch{{Data: ByTimers.Append(nil, wrapped)}, {Data: body}, claimOf(1), claimOf(1, body...)}, 0)
 		r.must(since(r.totals().CompactRevision))
 	})
 }

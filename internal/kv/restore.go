@@ -4,7 +4,7 @@ import (
 	"bytes"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/base/timeline"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // A restore goes through the log like any writes, but closes the state to all
@@ -18,18 +18,10 @@ import (
 // Invariant: the state is closed only while the restore has a short lease.
 // Restored: without one, every entry asks for the reset.
 const (
-	// restoreLease is an id that no client can be granted.
-	restoreLease = 0
-	restoreTTL   = 20
+	restoreTTL = 20
 
 	// clearBytes is how much of an earlier restore one step deletes.
 	clearBytes = 8 << 20
-	// restoreOverhead is what a step may add to the put that wrote its one key.
-	restoreOverhead = 124
-	// highestEra, in the year 2125, is a year within any clock's horizon. On the long line
-	// of package timeline, an epoch's first index is its era in microseconds.
-	highestEra   = 156 * 365 * 24 * 3600
-	highestIndex = highestEra * 1_000_000
 )
 
 // restoreKeeper owns the record of a restore, and the tables in which it is staged. install.go has its end.
@@ -42,21 +34,6 @@ type restoreKeeper struct {
 	leases    *leaseKeeper
 	keys      *recordKeeper
 	producers *producerKeeper
-}
-
-func validateRestore(r *pb.RestoreRequest) pb.Error {
-	ok := r.GetId() != 0 && r.GetStep() != nil && r.GetBegin().GetIndex() < highestIndex && timeline.Era(r.GetBegin().GetEpoch()) < highestEra
-	for _, kv := range r.GetPage().GetKvs() {
-		ordered := kv.GetVersion() > 0 && 0 < kv.CreateRevision && kv.CreateRevision <= kv.ModRevision
-		ok = ok && len(kv.GetKey()) > 0 && (kv.Version == 0 || ordered)
-	}
-	for _, l := range r.GetPage().GetLeases() {
-		ok = ok && l.GetId() != restoreLease && l.Ttl <= maxTTL
-	}
-	for _, p := range r.GetPage().GetProducers() {
-		ok = ok && isSoundProducer(p)
-	}
-	return unless(ok, pb.Error_ERROR_MALFORMED)
 }
 
 // backupEpoch returns the epoch of the backup that is being restored, or zero.
@@ -88,7 +65,7 @@ func (k *restoreKeeper) step(r *pb.RestoreRequest) *pb.RestoreResponse {
 		k.fail(pb.Error_ERROR_RESTORE_ENDED)
 		return nil
 	}
-	_, underWay := k.leases.find(restoreLease)
+	_, underWay := k.leases.find(RestoreLease)
 	if r.OnlyIfEmpty {
 		if k.requireEmpty(); k.failed() {
 			return nil
@@ -97,7 +74,7 @@ func (k *restoreKeeper) step(r *pb.RestoreRequest) *pb.RestoreResponse {
 	if !underWay {
 		k.accounts.countLease(0, +1)
 	}
-	k.leases.start(restoreLease, restoreTTL, 0)
+	k.leases.start(RestoreLease, restoreTTL, 0)
 	if backup := r.GetBegin(); backup != nil {
 		k.meta.restoring, k.meta.staged = int64(r.Id), totals{}
 		k.save(&pb.Restore{Id: r.Id, Backup: backup, EndsHolds: r.EndsHolds})
@@ -119,12 +96,12 @@ func (k *restoreKeeper) step(r *pb.RestoreRequest) *pb.RestoreResponse {
 	}
 	for _, l := range page.GetLeases() {
 		if _, found := k.store.Get(k.key(stagedLeases, nil, l.Id)); !found && staged.leases < k.limits.Leases {
-			staged.leases, staged.dataBytes = staged.leases+1, staged.dataBytes+keyOverhead
-			ttl := max(l.Ttl, minTTL)
+			staged.leases, staged.dataBytes = staged.leases+1, staged.dataBytes+KeyOverhead
+			ttl := max(l.Ttl, MinTTL)
 			if l.Ttl == 0 {
 				ttl = 0 // it had ended, and may have lost some of its keys already
 			}
-			k.store.Put(k.key(stagedLeases, nil, l.Id), appendNumbers(nil, ttl, int64(l.Owner)))
+			k.store.Put(k.key(stagedLeases, nil, l.Id), AppendNumbers(nil, ttl, int64(l.Owner)))
 		}
 	}
 	k.stageProducers(restore, page.GetProducers())
@@ -148,7 +125,7 @@ func (k *restoreKeeper) requireEmpty() {
 func (k *restoreKeeper) clearStaged() (done bool) {
 	end, size := allStaged.to, 0
 	k.scan(allStaged, func(key, value []byte) bool {
-		if size += keyOverhead + len(key) + len(value); size > clearBytes {
+		if size += KeyOverhead + len(key) + len(value); size > clearBytes {
 			end = append(bytes.Clone(key), 0)
 		}
 		return size <= clearBytes
@@ -160,32 +137,32 @@ func (k *restoreKeeper) clearStaged() (done bool) {
 // stageKey stages a key, or takes back one that an earlier page had. If the old state has the same
 // record, the row is empty. So a recent backup of this group takes little memory beside it.
 func (k *restoreKeeper) stageKey(kv *pb.KeyValue) {
-	var before record
+	var before Record
 	if row, found := k.store.Get(k.key(stagedRecords, kv.Key)); found {
 		before = k.keys.orCurrent(kv.Key, row)
 		k.meta.staged.count(kv.Key, &before, -1)
 		k.store.Delete(k.key(stagedRecords, kv.Key))
-		k.store.Delete(k.key(stagedAttachments, kv.Key, before.lease))
+		k.store.Delete(k.key(stagedAttachments, kv.Key, before.Lease))
 	}
 	if kv.Version == 0 {
 		return
 	}
-	r := record{written: moment{revision: kv.ModRevision}, created: kv.CreateRevision, version: kv.Version, lease: kv.Lease, owner: Owner(kv.Owner), value: kv.Value}
+	r := Record{Written: Moment{Revision: kv.ModRevision}, Created: kv.CreateRevision, Version: kv.Version, Lease: kv.Lease, Owner: Owner(kv.Owner), Value: kv.Value}
 	k.meta.staged.count(kv.Key, &r, +1)
 	k.rowBuffer = reuse(k.rowBuffer)
-	if old := k.keys.current(kv.Key); !r.looksLike(&old) {
-		k.rowBuffer = append(r.appendHead(k.rowBuffer), r.value...)
+	if old := k.keys.current(kv.Key); !looksLike(&r, &old) {
+		k.rowBuffer = append(r.AppendHead(k.rowBuffer), r.Value...)
 	}
 	k.store.Put(k.key(stagedRecords, kv.Key), k.rowBuffer)
-	if r.lease != 0 {
-		k.store.Put(k.key(stagedAttachments, kv.Key, r.lease), encodeQueued(kv.QueuedAt))
+	if r.Lease != 0 {
+		k.store.Put(k.key(stagedAttachments, kv.Key, r.Lease), encodeQueued(kv.QueuedAt))
 	}
 }
 
 // looksLike reports whether two records differ only in how they lead into history.
-func (r *record) looksLike(other *record) bool {
-	return r.written.revision == other.written.revision && r.created == other.created && r.version == other.version &&
-		r.lease == other.lease && r.owner == other.owner && bytes.Equal(r.value, other.value)
+func looksLike(r, other *Record) bool {
+	return r.Written.Revision == other.Written.Revision && r.Created == other.Created && r.Version == other.Version &&
+		r.Lease == other.Lease && r.Owner == other.Owner && bytes.Equal(r.Value, other.Value)
 }
 
 // stageProducers counts them in the restore's record.
@@ -226,7 +203,7 @@ func (k *restoreKeeper) ended() bool {
 	if k.meta.restoring == 0 {
 		return false
 	}
-	l, found := k.leases.find(restoreLease)
+	l, found := k.leases.find(RestoreLease)
 	return !found || l.ttl > restoreTTL
 }
 

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
@@ -89,8 +90,8 @@ func (s *salvage) guessed() bool {
 // resume reports whether an entry is to be applied at all.
 func (s *salvage) resume() bool {
 	row, _ := s.store.Get(s.unknownKey())
-	in, r := reader{rest: row}, &s.replay
-	r.on, s.unknownBytes, r.largest, r.untraced = true, min(max(in.number(), 0), 1<<50), min(max(in.number(), 0), largestRecord), in.number()
+	in, r := Reader{Rest: row}, &s.replay
+	r.on, s.unknownBytes, r.largest, r.untraced = true, min(max(in.Number(), 0), 1<<50), min(max(in.Number(), 0), largestRecord), in.Number()
 	s.store.Get(s.undecidedKey()) // if that is lost, entries may be
 	if _, stopped := s.store.Get(s.stoppedKey()); stopped || s.guessed() {
 		return false
@@ -110,7 +111,7 @@ func (s *salvage) replaysReset(r Reset) bool {
 	if r.Lossy {
 		vouched = min(vouched, r.Kept)
 	}
-	s.store.Put(s.stoppedKey(), appendNumbers(nil, int64(vouched)))
+	s.store.Put(s.stoppedKey(), AppendNumbers(nil, int64(vouched)))
 	return false
 }
 
@@ -118,8 +119,8 @@ func (s *salvage) replaysReset(r Reset) bool {
 // writes that were never confirmed, and only the record of the epoch that followed them would have said so.
 func (s *salvage) vouchedByMissedEpochs() uint64 {
 	if row, _ := s.store.Get(s.stoppedKey()); len(row) > 0 {
-		in := reader{rest: row}
-		return uint64(in.number())
+		in := Reader{Rest: row}
+		return uint64(in.Number())
 	}
 	return math.MaxUint64
 }
@@ -139,7 +140,7 @@ func (s *salvage) end() (lost []merkle.Range, vouched uint64) {
 // save leaves what the next entry must know, and reports whether the replay has stopped.
 func (s *salvage) save() (stopped bool) {
 	stopped = s.guessed()
-	s.store.Put(s.unknownKey(), appendNumbers(nil, s.unknownBytes, s.replay.largest, s.replay.untraced))
+	s.store.Put(s.unknownKey(), AppendNumbers(nil, s.unknownBytes, s.replay.largest, s.replay.untraced))
 	if s.guessed() {
 		s.store.Put(s.stoppedKey(), nil)
 	}
@@ -168,12 +169,12 @@ type use struct{ replaces, returns bool }
 
 // passOver excuses an operation on one key that has had its true outcome. It charges for the
 // worst that the key's record may have been, and stops the replay if a limit may then have decided.
-func (s *salvage) passOver(guesses uint64, key []byte, found *record, u use) {
-	if s.excuse(guesses, 1); s.meta.sweeping && s.request.ending == nil && found.hasNoValue() {
+func (s *salvage) passOver(guesses uint64, key []byte, found *Record, u use) {
+	if s.excuse(guesses, 1); s.meta.sweeping && s.request.ending == nil && hasNoValue(found) {
 		s.requireExact() // the key may be unswept
 	}
 	unknown := int64(recordSlack)
-	if found.hasNoValue() {
+	if hasNoValue(found) {
 		unknown = s.replay.largest + int64(len(key))
 	}
 	if u.replaces {

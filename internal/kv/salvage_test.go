@@ -14,6 +14,7 @@ import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/base/slow"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // mostlyPuts returns a request, which now and then depends on something that a blind put makes inexact.
@@ -111,7 +112,7 @@ func TestReplayThatPassesBlindPutsGivesEveryRequestItsTrueOutcome(t *testing.T) 
 		for i := range keys {
 			key := fmt.Sprint("key", i)
 			found := r.Machine.keys.current(text(key))
-			kept, was := found.keyValue(text(key)), truth[key]
+			kept, was := found.KeyValue(text(key)), truth[key]
 			if was.GetVersion() == 0 {
 				was = nil
 			}
@@ -141,7 +142,7 @@ func withALostKey(t *testing.T, limits Limits) (whole, salvaged rig) {
 	for lose := 1; ; lose++ {
 		chunks := 0
 		salvaged = whole.reload(func() bool { chunks++; return chunks == lose })
-		if found := salvaged.Machine.keys.current(text("key150")); !found.live() {
+		if found := salvaged.Machine.keys.current(text("key150")); !found.Live() {
 			return whole, salvaged
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // session remembers the responses to a client's writes, in buckets of
@@ -59,9 +60,9 @@ const (
 )
 
 func decodeSession(owner Owner, id int64, row []byte) session {
-	in := reader{rest: row}
-	s := session{id: id, owner: owner, used: in.number(), floor: uint64(in.number()), highest: uint64(in.number()), olderBytes: in.number(), name: Owner(in.number())}
-	s.loaded, s.responses = !in.broken, in.rest
+	in := Reader{Rest: row}
+	s := session{id: id, owner: owner, used: in.Number(), floor: uint64(in.Number()), highest: uint64(in.Number()), olderBytes: in.Number(), name: Owner(in.Number())}
+	s.loaded, s.responses = !in.Broken, in.Rest
 	s.saved, s.savedBytes = true, s.bytes()
 	return s
 }
@@ -100,8 +101,8 @@ func (k *sessionKeeper) recall(r *pb.Session, wrapped []byte) (first []byte, err
 		return nil, pb.Error_ERROR_SESSION_FORGOTTEN
 	}
 	k.raiseFloor(min(r.AnsweredBelow, sequence))
-	for in := (reader{rest: k.bucket(sequence / bucketSize)}); sequence <= s.highest && in.more(); {
-		if slot, first := in.number(), in.bytes(); uint64(slot) == sequence%bucketSize {
+	for in := (Reader{Rest: k.bucket(sequence / bucketSize)}); sequence <= s.highest && in.More(); {
+		if slot, first := in.Number(), in.Bytes(); uint64(slot) == sequence%bucketSize {
 			return k.repeat(sequence, first, wrapped)
 		}
 	}
@@ -200,10 +201,10 @@ func (k *sessionKeeper) keepResponse(sequence uint64, wrapped []byte) {
 		s.responses = s.responses[:0]
 	}
 	if s.highest = max(s.highest, sequence); number == s.newest() {
-		s.responses = appendBytes(appendNumbers(s.responses, int64(sequence%bucketSize)), wrapped)
+		s.responses = AppendBytes(AppendNumbers(s.responses, int64(sequence%bucketSize)), wrapped)
 		return
 	}
-	k.rowBuffer = appendBytes(appendNumbers(append(reuse(k.rowBuffer), bucket...), int64(sequence%bucketSize)), wrapped)
+	k.rowBuffer = AppendBytes(AppendNumbers(append(reuse(k.rowBuffer), bucket...), int64(sequence%bucketSize)), wrapped)
 	s.olderBytes += int64(len(k.rowBuffer) - len(bucket))
 	k.store.Put(k.bucketKey(number), k.rowBuffer)
 }
@@ -235,10 +236,10 @@ func (k *sessionKeeper) find(id int64) session {
 	}
 	former := Owner(0)
 	if k.client == 0 {
-		former = k.named.withLimitedRights()
+		former = k.named.WithLimitedRights()
 	}
 	row, _ = k.store.Get(k.sessionKey(former, id))
-	if s := decodeSession(former, id, row); former != 0 || s.name.sameName(k.named) {
+	if s := decodeSession(former, id, row); former != 0 || s.name.SameName(k.named) {
 		return s
 	}
 	return session{}
@@ -261,7 +262,7 @@ func (k *sessionKeeper) save() {
 		s.loaded = false
 		return
 	}
-	row := appendNumbers(reuse(k.rowBuffer), k.meta.nextSerial(), int64(s.floor), int64(s.highest), s.olderBytes, int64(s.name))
+	row := AppendNumbers(reuse(k.rowBuffer), k.meta.nextSerial(), int64(s.floor), int64(s.highest), s.olderBytes, int64(s.name))
 	head := len(row)
 	row = s.appendUnanswered(row)
 	k.store.Put(k.sessionKey(s.owner, s.id), row)
@@ -280,9 +281,9 @@ func (s *session) appendUnanswered(row []byte) []byte {
 	if s.floor <= first {
 		return append(row, s.responses...)
 	}
-	for in := (reader{rest: s.responses}); in.more(); {
-		if slot, wrapped := in.number(), in.bytes(); first+uint64(slot) >= s.floor {
-			row = appendBytes(appendNumbers(row, slot), wrapped)
+	for in := (Reader{Rest: s.responses}); in.More(); {
+		if slot, wrapped := in.Number(), in.Bytes(); first+uint64(slot) >= s.floor {
+			row = AppendBytes(AppendNumbers(row, slot), wrapped)
 		}
 	}
 	return row
@@ -353,12 +354,12 @@ func (k *sessionKeeper) forgetAnswered(r *pb.SessionCloseRequest) {
 
 // without returns a copy of a bucket in which the places of the answered writes are empty.
 func without(answered func(sequence uint64) bool, number uint64, bucket []byte) (rest []byte) {
-	for in := (reader{rest: bucket}); in.more(); {
-		slot, wrapped := in.number(), in.bytes()
+	for in := (Reader{Rest: bucket}); in.More(); {
+		slot, wrapped := in.Number(), in.Bytes()
 		if answered(number*bucketSize + uint64(slot)) {
 			wrapped = nil
 		}
-		rest = appendBytes(appendNumbers(rest, slot), wrapped)
+		rest = AppendBytes(AppendNumbers(rest, slot), wrapped)
 	}
 	return rest
 }

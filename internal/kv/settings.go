@@ -5,6 +5,7 @@ import (
 	"cmp"
 
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // Settings are the limits that an operator chooses. They decide outcomes, so a
@@ -26,7 +27,7 @@ func (tx *transaction) orDefaults(s Settings) Settings {
 // settings are the group's.
 func (tx *transaction) settings() Settings { return tx.orDefaults(tx.meta.settings) }
 
-func (s Settings) encode() []byte { return appendNumbers(nil, s.QuotaBytes, s.HistoryBytes) }
+func (s Settings) encode() []byte { return AppendNumbers(nil, s.QuotaBytes, s.HistoryBytes) }
 
 // groupKeeper owns what operators tell the group: the votes for settings, the next manifest (members.go) and the revocations (revocations.go).
 type groupKeeper struct{ *transaction }
@@ -46,9 +47,9 @@ func (k *groupKeeper) propose(seat int, own Settings) (data []byte, group Settin
 	asked = asked || found && k.limits.Members.IsMajority(k.voters(recorded))
 	if proposal := own.encode(); (asked || !bytes.Equal(recorded, proposal)) && k.limits.isMember(seat) {
 		if k.meta.isNew() && k.meta.index > 1 {
-			proposal = appendNumbers(proposal, 1)
+			proposal = AppendNumbers(proposal, 1)
 		}
-		data = byOperator.append(nil, proposal)
+		data = ByOperator.Append(nil, proposal)
 	}
 	return data, group, own == group
 }
@@ -71,13 +72,13 @@ func (k *groupKeeper) voters(vote []byte) (voters protocol.Seats) {
 
 // countProposal records a seat's vote, and adopts what a majority has now voted for.
 func (k *groupKeeper) countProposal(encoded []byte, seat int) {
-	in := reader{rest: encoded}
-	proposal := Settings{in.number(), in.number()}
+	in := Reader{Rest: encoded}
+	proposal := Settings{in.Number(), in.Number()}
 	if proposal.QuotaBytes <= 0 || proposal.HistoryBytes <= 0 || !k.limits.isMember(seat) {
 		return
 	}
 	// After a roll call, a new group's vote has a third number. Logs of format 4 have none, and must replay as they did.
-	if kept := k.meta.isNew() && (k.meta.index == 1 || in.more()); proposal == k.settings() && !kept {
+	if kept := k.meta.isNew() && (k.meta.index == 1 || in.More()); proposal == k.settings() && !kept {
 		k.store.Delete(k.key(proposals, nil, int64(seat)))
 		return
 	}

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
@@ -57,7 +58,7 @@ func (t table) between(key, end []byte) span {
 	switch {
 	case len(end) == 0:
 		return span{from, append(from, 0)}
-	case isOpen(end):
+	case IsOpen(end):
 		return span{from, t.all().to}
 	}
 	return span{from, append([]byte{byte(t)}, end...)}
@@ -93,16 +94,6 @@ func afterPrefix(prefix []byte) []byte {
 		}
 	}
 	return nil
-}
-
-func isOpen(end []byte) bool { return len(end) == 1 && end[0] == 0 }
-
-// inRange reports whether a client's range from first to end holds a key.
-func inRange(key, first, end []byte) bool {
-	if len(end) == 0 {
-		return bytes.Equal(key, first)
-	}
-	return bytes.Compare(key, first) >= 0 && (isOpen(end) || bytes.Compare(key, end) < 0)
 }
 
 // key builds a key of the store, which lasts until the next is built.
@@ -164,7 +155,7 @@ func (tx *transaction) drain(t table) iter.Seq2[[]byte, []byte] {
 			var rows [][2][]byte
 			size := 0
 			tx.scan(t.all(), func(key, row []byte) bool {
-				rows, size = append(rows, [2][]byte{slices.Clone(key), slices.Clone(row)}), size+keyOverhead+len(key)+len(row)
+				rows, size = append(rows, [2][]byte{slices.Clone(key), slices.Clone(row)}), size+KeyOverhead+len(key)+len(row)
 				return size < movedBytes
 			})
 			if len(rows) == 0 {

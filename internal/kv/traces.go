@@ -8,6 +8,7 @@ import (
 	"sort"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // What a replay knows of a key in a lost range (see salvage.go) is in the key's row:
@@ -22,9 +23,9 @@ import (
 // traceStep is the step of a trace, which no change has. maxTraces bounds their number.
 const traceStep, maxTraces = -1, 100_000
 
-func (r *record) isTrace() bool    { return r.written.step == traceStep }
-func (r *record) hasRow() bool     { return len(r.encoded) > 0 }
-func (r *record) hasNoValue() bool { return !r.hasRow() || r.isTrace() }
+func isTrace(r *Record) bool    { return r.Written.Step == traceStep }
+func hasRow(r *Record) bool     { return len(r.Encoded) > 0 }
+func hasNoValue(r *Record) bool { return !hasRow(r) || isTrace(r) }
 
 // traceLostKeys begins a replay. It finds out how much is lost, by what the totals count and the store lacks, and makes the traces.
 func (s *salvage) traceLostKeys() {
@@ -34,9 +35,9 @@ func (s *salvage) traceLostKeys() {
 	s.replay.untraced = lacking.keys
 	traces := s.lastChangesIn(gaps)
 	for _, key := range slices.Sorted(maps.Keys(traces)) {
-		if found := s.keys.latest([]byte(key)); !found.hasRow() {
+		if found := s.keys.latest([]byte(key)); !hasRow(&found) {
 			trace := traces[key]
-			s.store.Put(s.key(records, []byte(key)), trace.appendHead(nil))
+			s.store.Put(s.key(records, []byte(key)), trace.AppendHead(nil))
 			s.replay.untraced--
 		}
 	}
@@ -46,7 +47,7 @@ func (s *salvage) traceLostKeys() {
 // findGaps returns the totals of the lost keys, and in order the spans between two live keys in which they lie.
 func (s *salvage) findGaps() (lacking totals, gaps []span) {
 	lacking = s.meta.totals
-	lacking.dataBytes -= lacking.leases * keyOverhead
+	lacking.dataBytes -= lacking.leases * KeyOverhead
 	guesses, last := s.store.Guesses(), []byte(nil)
 	reach := func(key []byte) {
 		if s.store.Guesses() != guesses {
@@ -55,7 +56,7 @@ func (s *salvage) findGaps() (lacking totals, gaps []span) {
 		last = append(last[:0], key...)
 	}
 	s.scan(records.all(), func(stored, encoded []byte) bool {
-		found := decodeRecord(encoded)
+		found := DecodeRecord(encoded)
 		lacking.count(stored[1:], &found, -1)
 		reach(stored)
 		return true
@@ -65,8 +66,8 @@ func (s *salvage) findGaps() (lacking totals, gaps []span) {
 }
 
 // lastChangesIn returns traces of the keys in some gaps whose last change left them live.
-func (s *salvage) lastChangesIn(gaps []span) map[string]record {
-	traces, guesses := map[string]record{}, s.store.Guesses()
+func (s *salvage) lastChangesIn(gaps []span) map[string]Record {
+	traces, guesses := map[string]Record{}, s.store.Guesses()
 	forgetIfLost := func() {
 		if s.store.Guesses() != guesses { // the lost pages may have had later changes
 			clear(traces)
@@ -79,14 +80,14 @@ func (s *salvage) lastChangesIn(gaps []span) map[string]record {
 		return eachItem(items, func(n historyItem) bool {
 			stored := s.key(records, n.key)
 			i := sort.Search(len(gaps), func(i int) bool { return bytes.Compare(stored, gaps[i].to) < 0 })
-			if i == len(gaps) || bytes.Compare(stored, gaps[i].from) < 0 || n.at.revision <= s.meta.compacted {
+			if i == len(gaps) || bytes.Compare(stored, gaps[i].from) < 0 || n.at.Revision <= s.meta.compacted {
 				return true
 			}
 			if delete(traces, string(n.key)); n.size != 0 && len(traces) < maxTraces {
-				trace := record{written: moment{n.at.revision, traceStep}, created: n.at.revision, version: 1}
-				if before := decodeRecord(n.before); before.live() {
-					trace.created, trace.version = before.created, before.version+1
-				} else if before.written.revision == n.at.revision { // a put anew, which may have named its creation
+				trace := Record{Written: Moment{Revision: n.at.Revision, Step: traceStep}, Created: n.at.Revision, Version: 1}
+				if before := DecodeRecord(n.before); before.Live() {
+					trace.Created, trace.Version = before.Created, before.Version+1
+				} else if before.Written.Revision == n.at.Revision { // a put anew, which may have named its creation
 					return true
 				}
 				traces[string(n.key)] = trace
@@ -99,22 +100,22 @@ func (s *salvage) lastChangesIn(gaps []span) map[string]record {
 }
 
 // knowsValue reports whether a row gives a key's true value and lease, or shows that it has none.
-func (s *salvage) knowsValue(found *record) bool {
-	return !found.hasNoValue() || !found.hasRow() && s.replay.untraced == 0
+func (s *salvage) knowsValue(found *Record) bool {
+	return !hasNoValue(found) || !hasRow(found) && s.replay.untraced == 0
 }
 
 // decides reports whether a comparison with the row of a lost key has its true outcome.
-func (s *salvage) decides(c *pb.Compare, found *record) bool {
+func (s *salvage) decides(c *pb.Compare, found *Record) bool {
 	var low, high int64
 	switch {
-	case found.isTrace():
+	case isTrace(found):
 		return c.Target != pb.CompareTarget_COMPARE_TARGET_VALUE && c.Target != pb.CompareTarget_COMPARE_TARGET_LEASE
-	case !found.live() || s.replay.untraced == 0:
+	case !found.Live() || s.replay.untraced == 0:
 		return s.knowsValue(found)
 	case c.Target == pb.CompareTarget_COMPARE_TARGET_CREATE:
-		low, high = 1, found.created
+		low, high = 1, found.Created
 	case c.Target == pb.CompareTarget_COMPARE_TARGET_VERSION:
-		low, high = found.version, math.MaxInt64
+		low, high = found.Version, math.MaxInt64
 	}
 	return low == high || c.Number < low || c.Number > high
 }

@@ -14,6 +14,7 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/slow"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 func swap(key string, target pb.CompareTarget, number int64, then, otherwise any) *pb.TxnRequest {
@@ -64,13 +65,13 @@ func (r rig) dependent(random *rand.Rand, name func() string) any {
 	}
 	now := r.Machine.keys.current(text(key))
 	guard := func(key string, then, otherwise any) *pb.TxnRequest {
-		numbers := [...]int64{now.version, now.created, now.written.revision, 0, now.lease}
+		numbers := [...]int64{now.Version, now.Created, now.Written.Revision, 0, now.Lease}
 		target := random.IntN(len(numbers))
 		if random.IntN(4) > 0 {
 			target = int(modified) // or few replays would get far
 		}
 		request := swap(key, pb.CompareTarget(target), numbers[target]-random.Int64N(4)/3, then, otherwise)
-		request.Compare[0].Value, request.Compare[0].Relation = slices.Clone(now.value), pb.Relation(max(random.IntN(8)-4, 0))
+		request.Compare[0].Value, request.Compare[0].Relation = slices.Clone(now.Value), pb.Relation(max(random.IntN(8)-4, 0))
 		return request
 	}
 	switch choice := random.IntN(200); {
@@ -85,7 +86,7 @@ func (r rig) dependent(random *rand.Rand, name func() string) any {
 			return grant(lease, 60)
 		}
 	case choice < 20:
-		if now.live() {
+		if now.Live() {
 			return &pb.PutRequest{Key: text(key), IgnoreValue: true, Lease: lease - 1}
 		}
 	case choice < 25:
@@ -97,7 +98,7 @@ func (r rig) dependent(random *rand.Rand, name func() string) any {
 	case choice < 70:
 		return del(key, "")
 	case choice < 80:
-		if _, isNumber := parseCounter(now.value); isNumber || !now.live() || choice == 70 {
+		if _, isNumber := parseCounter(now.Value); isNumber || !now.Live() || choice == 70 {
 			return add(key, 1)
 		}
 	case choice < 130:
@@ -109,8 +110,8 @@ func (r rig) dependent(random *rand.Rand, name func() string) any {
 func (r rig) keys() map[string]*pb.KeyValue {
 	all := map[string]*pb.KeyValue{}
 	r.tx.scan(records.all(), func(stored, encoded []byte) bool {
-		found := decodeRecord(slices.Clone(encoded))
-		all[string(stored[1:])] = found.keyValue(bytes.Clone(stored[1:]))
+		found := DecodeRecord(slices.Clone(encoded))
+		all[string(stored[1:])] = found.KeyValue(bytes.Clone(stored[1:]))
 		return true
 	})
 	return all

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
@@ -32,7 +33,7 @@ type transaction struct {
 	// The request.
 	client   Owner  // zero if it has all rights
 	named    Owner  // the same client, with its name in either case
-	writable []byte // see writable.go
+	writable []byte // see kvapi/writable.go
 	request  request
 	response pb.Response
 	spares   spares
@@ -75,7 +76,7 @@ type request struct {
 	changesBefore   int
 	dataBytesBefore int64
 
-	pending     []change
+	pending     []Change
 	changeBytes int64 // the sum of their changeSize
 }
 
@@ -140,16 +141,16 @@ func (tx *transaction) revision() int64 {
 }
 
 // firstMoment returns that of the current request's first change.
-func (tx *transaction) firstMoment() moment {
+func (tx *transaction) firstMoment() Moment {
 	if e := tx.request.ending; e != nil {
 		return e.next
 	}
-	return moment{revision: tx.meta.index + 1}
+	return Moment{Revision: tx.meta.index + 1}
 }
 
 // forgetPending lets go of the buffers that a large request outgrew.
 func (tx *transaction) forgetPending() {
-	if tx.request.pending = tx.request.pending[:0]; cap(tx.request.pending) > maxTxnOps {
+	if tx.request.pending = tx.request.pending[:0]; cap(tx.request.pending) > MaxTxnOps {
 		tx.request.pending = nil
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // Some of what a replay cannot tell of a lost key (see salvage.go) is a question with two answers: whether
@@ -72,15 +73,15 @@ type undecided struct {
 func (s *salvage) undecidedKey() []byte { return s.key(metadata, []byte("undecided")) }
 
 func (u *undecided) encode() []byte {
-	row := appendNumbers(nil, u.work)
+	row := AppendNumbers(nil, u.work)
 	for _, e := range u.entries {
 		queued := int64(0)
 		if e.Queued {
 			queued = 1
 		}
-		row = appendNumbers(row, int64(e.Position), queued, int64(len(e.Batches)))
+		row = AppendNumbers(row, int64(e.Position), queued, int64(len(e.Batches)))
 		for _, batch := range e.Batches {
-			row = appendBytes(appendNumbers(row, int64(batch.Seat)), batch.Data)
+			row = AppendBytes(AppendNumbers(row, int64(batch.Seat)), batch.Data)
 		}
 	}
 	return row
@@ -92,12 +93,12 @@ func (s *salvage) takeUndecided() (u undecided) {
 	if !found {
 		return u
 	}
-	in := reader{rest: slices.Clone(row)}
+	in := Reader{Rest: slices.Clone(row)}
 	s.store.Delete(s.undecidedKey())
-	for u.work = max(in.number(), 0); in.more() && len(u.entries) < maxWaiting; {
-		e := Entry{Position: uint64(in.number()), Queued: in.number() != 0}
-		for batches := min(in.number(), protocol.MaxBatches); batches > 0; batches-- {
-			e.Batches = append(e.Batches, Batch{int(in.number()), in.bytes()})
+	for u.work = max(in.Number(), 0); in.More() && len(u.entries) < maxWaiting; {
+		e := Entry{Position: uint64(in.Number()), Queued: in.Number() != 0}
+		for batches := min(in.Number(), protocol.MaxBatches); batches > 0; batches-- {
+			e.Batches = append(e.Batches, Batch{int(in.Number()), in.Bytes()})
 		}
 		u.entries = append(u.entries, e)
 	}

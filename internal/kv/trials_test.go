@@ -11,6 +11,7 @@ import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // twins are a whole state, and a salvaged one that replays its log.
@@ -147,12 +148,12 @@ func TestReplayThatGoesByTrialsGivesEveryRequestItsTrueOutcome(t *testing.T) {
 			var batch Batch
 			for range 1 + random.IntN(8)/7 {
 				key, other := name(), fmt.Sprint("other", random.IntN(3))
-				value := string(whole.Machine.keys.current(text(key)).value) + "x"[:random.IntN(2)]
+				value := string(whole.Machine.keys.current(text(key)).Value) + "x"[:random.IntN(2)]
 				request := []any{
 					add(key, 1), txn(add(key, 1), put(other, value)), del(key, ""), put(key, "7"), put(other, "7"),
 					swapValue(key, value, put(other, value), get(key, "")),
-					swap(other, modified, whole.Machine.keys.current(text(other)).written.revision, put(other, "7"), get(key, "")),
-					swap(key, pb.CompareTarget_COMPARE_TARGET_VERSION, whole.Machine.keys.current(text(key)).version, put(other, "8"), get(key, "")),
+					swap(other, modified, whole.Machine.keys.current(text(other)).Written.Revision, put(other, "7"), get(key, "")),
+					swap(key, pb.CompareTarget_COMPARE_TARGET_VERSION, whole.Machine.keys.current(text(key)).Version, put(other, "8"), get(key, "")),
 				}[random.IntN(8)]
 				if random.IntN(4<<(seed%3*2)) == 0 { // these often stop the replay
 					request = []any{

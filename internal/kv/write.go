@@ -4,6 +4,7 @@ import (
 	"strconv"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // operations are what clients ask of keys: the writes here, range.go and conditional.go. They own no table.
@@ -21,7 +22,7 @@ func (o *operations) put(r *pb.PutRequest) *pb.PutResponse {
 }
 
 func (o *operations) putWithKnownLease(r *pb.PutRequest) *pb.PutResponse {
-	if onlyNotes(r) {
+	if OnlyNotes(r) {
 		o.keys.noteQueued(r)
 		return o.spares.put.take()
 	}
@@ -35,19 +36,19 @@ func (o *operations) putWithKnownLease(r *pb.PutRequest) *pb.PutResponse {
 }
 
 // putOver returns nil if it fails before it writes.
-func (o *operations) putOver(before *record, r *pb.PutRequest) *pb.PutResponse {
-	o.endings.awaitSweep(before.lease)
+func (o *operations) putOver(before *Record, r *pb.PutRequest) *pb.PutResponse {
+	o.endings.awaitSweep(before.Lease)
 	value, lease := r.Value, r.Lease
 	if r.IgnoreValue {
-		value = before.value
+		value = before.Value
 	}
 	if r.IgnoreLease {
-		lease = before.lease
+		lease = before.Lease
 	}
-	if (r.IgnoreValue || r.IgnoreLease) && !before.live() {
+	if (r.IgnoreValue || r.IgnoreLease) && !before.Live() {
 		o.fail(pb.Error_ERROR_KEY_NOT_FOUND)
 	}
-	if r.OnlyIf == pb.PutCondition_PUT_CONDITION_MISSING && before.live() || r.OnlyIf == pb.PutCondition_PUT_CONDITION_UNLEASED && before.lease != 0 {
+	if r.OnlyIf == pb.PutCondition_PUT_CONDITION_MISSING && before.Live() || r.OnlyIf == pb.PutCondition_PUT_CONDITION_UNLEASED && before.Lease != 0 {
 		o.fail(pb.Error_ERROR_NOT_EMPTY)
 	}
 	if !o.withinLimit() {
@@ -58,9 +59,9 @@ func (o *operations) putOver(before *record, r *pb.PutRequest) *pb.PutResponse {
 		response.PrevKv = o.export(r.Key, before)
 	}
 	created := o.meta.index + 1
-	if r.Anew && before.live() {
+	if r.Anew && before.Live() {
 		if r.CreateRevision != 0 {
-			created = min(max(r.CreateRevision, before.created), created)
+			created = min(max(r.CreateRevision, before.Created), created)
 		}
 		value = o.keep(value) // which may be the store's
 		o.keys.remove(r.Key, *before)
@@ -75,16 +76,16 @@ func (o *operations) add(r *pb.AddRequest) *pb.AddResponse {
 		return o.salvage.add(r)
 	}
 	before := o.keys.latest(r.Key)
-	o.endings.awaitSweep(before.lease)
+	o.endings.awaitSweep(before.Lease)
 	return o.addTo(&before, r)
 }
 
 // addTo returns nil if it fails before it writes.
-func (o *operations) addTo(before *record, r *pb.AddRequest) *pb.AddResponse {
+func (o *operations) addTo(before *Record, r *pb.AddRequest) *pb.AddResponse {
 	var count int64
-	if before.live() {
+	if before.Live() {
 		var ok bool
-		if count, ok = parseCounter(before.value); !ok {
+		if count, ok = parseCounter(before.Value); !ok {
 			o.fail(pb.Error_ERROR_NOT_A_NUMBER)
 		}
 	}
@@ -96,7 +97,7 @@ func (o *operations) addTo(before *record, r *pb.AddRequest) *pb.AddResponse {
 		return nil
 	}
 	var text [longestCounter]byte
-	o.keys.set(r.Key, before, o.keep(strconv.AppendInt(text[:0], total, 10)), before.lease, o.meta.index+1)
+	o.keys.set(r.Key, before, o.keep(strconv.AppendInt(text[:0], total, 10)), before.Lease, o.meta.index+1)
 	response := o.spares.add.take()
 	response.Value = total
 	return response
@@ -123,9 +124,9 @@ func (o *operations) deleteKeys(r *pb.DeleteRangeRequest) *pb.DeleteRangeRespons
 	response := new(pb.DeleteRangeResponse)
 	// A first pass refuses what is too large while there is nothing to roll back.
 	var size int64
-	o.keys.eachCurrent(r.Key, r.RangeEnd, func(key []byte, found record) bool {
+	o.keys.eachCurrent(r.Key, r.RangeEnd, func(key []byte, found Record) bool {
 		response.Deleted++
-		if size += changeSize(key, found.encoded, nil); size > o.roomForChanges() {
+		if size += changeSize(key, found.Encoded, nil); size > o.roomForChanges() {
 			o.fail(pb.Error_ERROR_TOO_MUCH_WORK)
 		} else if r.PrevKv {
 			response.PrevKvs = append(response.PrevKvs, o.export(key, &found))

@@ -10,7 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
-	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 	"github.com/keelhaul/keelhaul/internal/storage/checkpoint/slotmap"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
@@ -75,13 +75,13 @@ func restartedWithSlice(t *testing.T, slice int, damage ...func(disk.Dir)) (a *a
 func (a *alone) putColdKeys() {
 	for i := range coldKeys {
 		put := &pb.PutRequest{Key: coldKey(i), Value: fmt.Appendf(nil, "%3000d", i)}
-		a.post(protocol.Submit{Ticket: protocol.Nonce(a.config.Random() | 1), Data: kv.AppendRequest(nil, pb.WrapRequest(&pb.Request{Op: &pb.Request_Put{Put: put}}))})
+		a.post(protocol.Submit{Ticket: protocol.Nonce(a.config.Random() | 1), Data: kvapi.AppendRequest(nil, pb.WrapRequest(&pb.Request{Op: &pb.Request_Put{Put: put}}))})
 		a.run(2)
 	}
 }
 
 func (a *alone) ask(wrapped []byte) *pb.Response {
-	return must(pb.UnwrapResponse(a.stateMachine.kv.ReadBatch(kv.AppendRequest(nil, wrapped))[0], wrapped))
+	return must(pb.UnwrapResponse(a.stateMachine.kv.ReadBatch(kvapi.AppendRequest(nil, wrapped))[0], wrapped))
 }
 
 func TestStartReadsLittleOfTheStateBeforeItServes(t *testing.T) {

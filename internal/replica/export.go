@@ -11,6 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 	"github.com/keelhaul/keelhaul/internal/storage/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
@@ -96,7 +97,7 @@ func (r *Replayed) KeptThrough(index uint64) (position uint64, inLog bool) {
 	return position, r.first <= max(index, 1) && !r.AtLeast // no write has the index 1
 }
 
-// Refused reports whether the replay saw one of a record's writes refused. They are counted as [kv.Writes] yields them, from zero.
+// Refused reports whether the replay saw one of a record's writes refused. They are counted as [kvapi.Writes] yields them, from zero.
 func (r *Replayed) Refused(record checksum.Hash, write int) bool {
 	return write < len(r.refused[record]) && r.refused[record][write]
 }
@@ -157,7 +158,7 @@ func (h History) Replay(config *Config) (*Replayed, error) {
 func (r *Replayed) Ask(request *pb.Request) (*pb.Response, error) {
 	m, wrapped := &r.machine, pb.WrapRequest(request)
 	m.kv.Tick(0) // reads are rationed by the tick
-	response, err := pb.UnwrapResponse(m.kv.ReadBatch(kv.AppendRequest(nil, wrapped))[0], wrapped)
+	response, err := pb.UnwrapResponse(m.kv.ReadBatch(kvapi.AppendRequest(nil, wrapped))[0], wrapped)
 	if err == nil && response.Error != 0 {
 		err = response.Error
 	}

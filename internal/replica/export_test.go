@@ -9,6 +9,7 @@ import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 	"github.com/keelhaul/keelhaul/internal/storage/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
@@ -23,7 +24,7 @@ func exportSpoiled(t *testing.T, withParity bool) *Replayed {
 	defer state.Close()
 	for machine, i := kv.New(state, &config.KV), 0; i < 100; i++ {
 		put := &pb.PutRequest{Key: fmt.Appendf(nil, "key%02d", 99-i), Value: make([]byte, 1000)}
-		machine.Apply([]kv.Batch{{Data: kv.AppendRequest(nil, pb.WrapRequest(&pb.Request{Op: &pb.Request_Put{Put: put}}))}}, -1)
+		machine.Apply([]kv.Batch{{Data: kvapi.AppendRequest(nil, pb.WrapRequest(&pb.Request{Op: &pb.Request_Put{Put: put}}))}}, -1)
 	}
 	store, err := checkpoint.Open(files, config.CheckpointStore)
 	if err != nil {

@@ -18,7 +18,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/format/golden"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
-	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
@@ -82,7 +82,7 @@ func (a *alone) directories() map[string]disk.Dir {
 // calledTheRoll returns the index at which the state was whole when a roll call opened its only epoch, or zero.
 func (a *alone) calledTheRoll() uint64 {
 	request := pb.WrapRequest(&pb.Request{Op: &pb.Request_Epochs{Epochs: &pb.EpochsRequest{}}})
-	response := must(pb.UnwrapResponse(a.stateMachine.kv.ReadBatch(kv.AppendRequest(nil, request))[0], request))
+	response := must(pb.UnwrapResponse(a.stateMachine.kv.ReadBatch(kvapi.AppendRequest(nil, request))[0], request))
 	if epochs := response.GetEpochs().GetEpochs(); len(epochs) == 1 && epochs[0].RollCall {
 		return epochs[0].LastIndex
 	}
@@ -123,7 +123,7 @@ func goldenDisk(t *testing.T) []byte {
 		for line := range strings.Lines(lines) {
 			request := new(pb.Request)
 			must(0, prototext.Unmarshal([]byte(line), request))
-			data = kv.AppendRequest(data, pb.WrapRequest(request))
+			data = kvapi.AppendRequest(data, pb.WrapRequest(request))
 		}
 		a.post(protocol.Submit{Ticket: protocol.Nonce(round), Data: data})
 		if a.run(50); a.stateMachine.Saved.Position > 0 {

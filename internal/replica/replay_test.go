@@ -7,11 +7,12 @@ import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 func (a *alone) submit(ticket protocol.Nonce, ops ...*pb.Op) {
 	request := &pb.Request{Op: &pb.Request_Txn{Txn: &pb.TxnRequest{Success: ops}}}
-	a.post(protocol.Submit{Ticket: ticket, Data: kv.AppendRequest(nil, pb.WrapRequest(request))})
+	a.post(protocol.Submit{Ticket: ticket, Data: kvapi.AppendRequest(nil, pb.WrapRequest(request))})
 }
 
 func putOf(key string, size int) *pb.Op {

@@ -12,7 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
-	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 	"github.com/keelhaul/keelhaul/internal/storage/wal"
@@ -59,7 +59,7 @@ func logged(t *testing.T) (records []protocol.Record) {
 		}
 		if !submitted && r.View().State == consensus.StateServing {
 			put := pb.WrapRequest(&pb.Request{Op: &pb.Request_Put{Put: &pb.PutRequest{Key: []byte("feeder/7"), Value: []byte("open")}}})
-			post(protocol.Submit{Ticket: 7, Data: kv.AppendRequest(nil, put)})
+			post(protocol.Submit{Ticket: 7, Data: kvapi.AppendRequest(nil, put)})
 			submitted = true
 		}
 		for ; len(mail) > 0; mail = mail[1:] {
@@ -271,7 +271,7 @@ func TestCostlyEntryReportsProgress(t *testing.T) {
 	count := &pb.Op{Op: &pb.Op_Range{Range: &pb.RangeRequest{Key: []byte("large"), CountOnly: true}}}
 	txn := &pb.TxnRequest{Success: append([]*pb.Op{put}, slices.Repeat([]*pb.Op{count}, 127)...)}
 	reports = 0
-	a.post(protocol.Submit{Ticket: 1, Data: kv.AppendRequest(nil, pb.WrapRequest(&pb.Request{Op: &pb.Request_Txn{Txn: txn}}))})
+	a.post(protocol.Submit{Ticket: 1, Data: kvapi.AppendRequest(nil, pb.WrapRequest(&pb.Request{Op: &pb.Request_Txn{Txn: txn}}))})
 	if a.run(10); a.View().Applied.Index != 2 || reports < 2 {
 		t.Errorf("progress was reported %d times on the way to %v", reports, a.View().Applied)
 	}

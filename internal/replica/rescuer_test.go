@@ -17,7 +17,7 @@ import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
-	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
@@ -73,7 +73,7 @@ func (a *alone) overwrite(round byte) {
 		value := make([]byte, 3000)
 		_, _ = random.Read(value)
 		put := pb.WrapRequest(&pb.Request{Op: &pb.Request_Put{Put: &pb.PutRequest{Key: []byte{'k', byte(i)}, Value: value}}})
-		a.post(protocol.Submit{Ticket: protocol.Nonce(30*int(round) + i + 1), Data: kv.AppendRequest(nil, put)})
+		a.post(protocol.Submit{Ticket: protocol.Nonce(30*int(round) + i + 1), Data: kvapi.AppendRequest(nil, put)})
 		a.run(10)
 	}
 }

@@ -7,7 +7,7 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
-	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // leaseStage plays the node of a group of one, whose own vote ends a lease.
@@ -73,7 +73,7 @@ func (s *leaseStage) load() {
 // A renewal that is taken back leaves its number, and its cohort's, to a later one.
 func TestNoLeaseEndsEarlyWhateverIsTakenBack(t *testing.T) {
 	const ttl = 3 * time.Second
-	batch := func(r *pb.Request) []byte { return kv.AppendRequest(nil, pb.WrapRequest(r)) }
+	batch := func(r *pb.Request) []byte { return kvapi.AppendRequest(nil, pb.WrapRequest(r)) }
 	grant := batch(&pb.Request{Op: &pb.Request_LeaseGrant{LeaseGrant: &pb.LeaseGrantRequest{Id: 7, Ttl: int64(ttl / time.Second)}}})
 	lock := batch(&pb.Request{Op: &pb.Request_Put{Put: &pb.PutRequest{Key: []byte("lock"), Lease: 7}}})
 	renew := batch(&pb.Request{Op: &pb.Request_LeaseRenew{LeaseRenew: &pb.LeaseRenewRequest{Id: 7}}})

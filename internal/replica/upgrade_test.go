@@ -9,14 +9,14 @@ import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/format"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
-	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
 // keysAt returns every key as it was at an index, encoded.
 func (a *alone) keysAt(t *testing.T, index uint64) []byte {
 	request := pb.WrapRequest(&pb.Request{Op: &pb.Request_Range{Range: &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, Revision: int64(index)}}})
-	a.post(protocol.Submit{Ticket: readTicket, ReadOnly: true, Data: kv.AppendRequest(nil, request)})
+	a.post(protocol.Submit{Ticket: readTicket, ReadOnly: true, Data: kvapi.AppendRequest(nil, request)})
 	if a.run(10); len(a.replies) != 1 {
 		t.Fatalf("It is %s, and answers no read.", a.View().State)
 	}

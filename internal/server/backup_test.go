@@ -23,8 +23,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/base/timeline"
 	"github.com/keelhaul/keelhaul/internal/cli"
-	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/kv/backup"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // command runs a line of keelhaul's against this member.
@@ -48,7 +48,7 @@ func (m *member) says(want string, args ...string) {
 func TestBackupUnderLoadAndRestore(t *testing.T) {
 	group, ctx := startGroup(t, 3), t.Context()
 	c := group[0].native()
-	largest := bytes.Repeat([]byte("x"), kv.MaxRequestBytes-16)
+	largest := bytes.Repeat([]byte("x"), kvapi.MaxRequestBytes-16)
 	theirs := group[0].etcd()
 	eventually(t, func(ctx context.Context) error {
 		_, err := theirs.Put(ctx, "large", string(largest))

@@ -13,7 +13,7 @@ import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/timeline"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
-	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // epochKinds is what the group's records say of one epoch. It is only for display.
@@ -22,7 +22,7 @@ type epochKinds struct {
 	// lastReset is the latest epoch that no roll call opened. It is 1 if none is on record.
 	lastReset uint64
 	// gaps are those of the latest roll calls.
-	gaps kv.Gaps
+	gaps kvapi.Gaps
 }
 
 // shownGaps is more roll calls than can fall between two scrapes.
@@ -70,7 +70,7 @@ func (s *server) followEpochs(ctx context.Context) {
 				found.lastReset = record.Epoch
 			}
 		}
-		found.gaps = kv.GapsOf(records[max(len(records)-shownGaps, 0):])
+		found.gaps = kvapi.GapsOf(records[max(len(records)-shownGaps, 0):])
 		s.epochKinds.Store(found)
 		for _, record := range slices.DeleteFunc(records, func(r *pb.Epoch) bool { return r.Epoch <= logged }) {
 			s.logEpoch(record)
@@ -154,7 +154,7 @@ func (g epochGauges) Collect(out chan<- prometheus.Metric) {
 	gauge(confirmedDescription, confirmed.Index)
 	gaps := known.gaps
 	if len(gaps) == 0 { // An empty one shows monitoring that its rules name real metrics.
-		gaps = make(kv.Gaps, 1)
+		gaps = make(kvapi.Gaps, 1)
 	}
 	for _, gap := range gaps {
 		gauge(keptDescription, uint64(gap.Last), fmt.Sprint(gap.Epoch))

@@ -10,6 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
@@ -29,7 +30,7 @@ func TestClockThatJumpsEndsNoLeaseEarly(t *testing.T) {
 		defer store.Close()
 		leases := kv.New(store, new(kv.Limits))
 		grant := &pb.Request{Op: &pb.Request_LeaseGrant{LeaseGrant: &pb.LeaseGrantRequest{Id: 8, Ttl: 60}}}
-		leases.Apply([]kv.Batch{{Data: kv.AppendRequest(nil, pb.WrapRequest(grant))}}, -1)
+		leases.Apply([]kv.Batch{{Data: kvapi.AppendRequest(nil, pb.WrapRequest(grant))}}, -1)
 		ended := false
 		machine := watch.timing(func(mail []any) {
 			ended = leases.Tick(mail[0].(replica.Tick).Elapsed) != nil

@@ -23,6 +23,8 @@ Only the chosen options were built.
 **Choice.** The machine dispatches to twenty parts, which `internal/kv/doc.go` lists. `TestPartsWriteOnlyThemselves` follows each key that is written back to its table.
 It fails if a part writes another's table or field, calls a later part, or looks at the store's count of guesses.
 
+What the front end needs, such as `Validate`, `Owner` and `DecodeChanges`, is in `kv/kvapi`, which imports no store. Package `kv` imports that with a dot, as `consensus` does its protocol.
+
 **Wrong guesses.** We hoped that nearly every trace of the salvage would leave the other files. Its guesses did. But its meter is inexact, and only the code for
 sessions or history knows which of its limits that can move. Those places stay, as calls into `margins.go`, which do nothing on a whole store.
 

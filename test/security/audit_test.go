@@ -18,7 +18,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 type auditRecord struct {
@@ -99,7 +99,7 @@ func TestWhoChangedThisSetpoint(t *testing.T) {
 		eventually(t, step)
 	}
 
-	forged := kv.WithLabel(pb.WrapRequest(&pb.Request{Op: &pb.Request_Put{Put: &pb.PutRequest{Key: []byte("setpoints/7"), Value: []byte("6")}}}), &pb.AuditLabel{Name: []byte("ann")})
+	forged := kvapi.WithLabel(pb.WrapRequest(&pb.Request{Op: &pb.Request_Put{Put: &pb.PutRequest{Key: []byte("setpoints/7"), Value: []byte("6")}}}), &pb.AuditLabel{Name: []byte("ann")})
 	reply := must(pb.NewKeelhaulClient(g.dial(0, root.tls)).Do(t.Context(), &pb.Call{Wrapped: forged})).Replies[0]
 	if response := must(pb.UnwrapResponse(reply.Wrapped, forged)); response.Err() == nil {
 		t.Error("a client has labelled its own write")

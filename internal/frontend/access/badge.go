@@ -9,7 +9,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/config/rights"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
-	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // The reasons for which a badge's life ends. After all but the first, the client should connect again.
@@ -22,7 +22,7 @@ var (
 // badge is the identity and the rights that the list gives to a verified certificate.
 type badge struct {
 	rights.Identity
-	owner kv.Owner
+	owner kvapi.Owner
 	// expires is in seconds since 1970.
 	expires  int64
 	checksum uint64
@@ -40,7 +40,7 @@ type admission struct {
 }
 
 func (a *admission) badgeFor(id rights.Identity) *badge {
-	b := &badge{Identity: id, owner: kv.OwnerOf(id.Name), expires: a.credential.Expires.Unix(), admission: a}
+	b := &badge{Identity: id, owner: kvapi.OwnerOf(id.Name), expires: a.credential.Expires.Unix(), admission: a}
 	if b.All {
 		b.owner = b.owner.WithAllRights()
 	}

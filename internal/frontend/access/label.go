@@ -7,13 +7,13 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
-	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 var errNoTime = fmt.Errorf("%w: starting: it has not yet learnt the group's time", backend.ErrRefused)
 
 // send submits a request that the caller may make. If that would change an audited key, the
-// group refuses it, and it is submitted again with a label: see kv/label.go.
+// group refuses it, and it is submitted again with a label: see kvapi/label.go.
 func (c *Caller) send(to backend.Backend, request backend.Request, done func(backend.Reply, error)) {
 	if request.ReadOnly || request.Renewal {
 		to.Submit(request, done)
@@ -21,7 +21,7 @@ func (c *Caller) send(to backend.Backend, request backend.Request, done func(bac
 	}
 	wrapped, owner, sender := request.Wrapped, request.Owner, request.Sender
 	to.Submit(request, func(reply backend.Reply, err error) {
-		if !kv.WantsLabel(reply.Wrapped, wrapped) {
+		if !kvapi.WantsLabel(reply.Wrapped, wrapped) {
 			done(reply, err)
 		} else if labelled, err := c.labelled(wrapped, reply.Wrapped); err != nil {
 			done(backend.Reply{}, err)
@@ -47,7 +47,7 @@ func (c *Caller) labelled(wrapped, refusal []byte) ([]byte, error) {
 	if b != nil {
 		label.Name = []byte(b.Name)
 	}
-	if wrapped = kv.WithLabel(wrapped, label); !b.sound() {
+	if wrapped = kvapi.WithLabel(wrapped, label); !b.sound() {
 		return nil, errCorrupt
 	}
 	return wrapped, nil

@@ -20,6 +20,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend/backendtest"
 	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // revoker is an authority and its group, in simulated time.
@@ -114,7 +115,7 @@ func TestAMergedListThatIsTooLargeToStoreIsReadAndReplaced(t *testing.T) {
 
 func TestAListThatIsNotTooLargeFitsARequest(t *testing.T) {
 	request := &pb.RevocationsRequest{Seen: make([]byte, 64), Replacement: make([]byte, rights.MaxStoredBytes)}
-	if err := kv.Validate(&pb.Request{Op: &pb.Request_Revocations{Revocations: request}}); err != nil {
+	if err := kvapi.Validate(&pb.Request{Op: &pb.Request_Revocations{Revocations: request}}); err != nil {
 		t.Error(err)
 	}
 }

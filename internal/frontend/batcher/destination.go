@@ -1,6 +1,6 @@
 package batcher
 
-import "github.com/keelhaul/keelhaul/internal/kv"
+import "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 
 // A Destination is where a batcher's batches go. No method may block, or call the batcher.
 type Destination interface {
@@ -52,7 +52,7 @@ type Batch struct {
 func (b Batch) Len() int { return len(b.calls) }
 
 // Request returns a request as it was submitted, and its client's seal if it has one.
-func (b Batch) Request(i int) (wrapped []byte, owner kv.Owner, proof []byte) {
+func (b Batch) Request(i int) (wrapped []byte, owner kvapi.Owner, proof []byte) {
 	c := &b.calls[i]
 	return c.wrapped, c.owner, c.proof
 }

@@ -22,7 +22,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/listener"
 	"github.com/keelhaul/keelhaul/internal/frontend/rpc"
-	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // A flipper flips a bit of a value once, on its way between gRPC's codec and the service.
@@ -260,7 +260,7 @@ func FuzzLargeRequestRaisesNoFalseAlarm(f *testing.F) {
 			got = response.GetPrevKv().GetValue()
 		}
 		wrapped := v1.WrapRequest(want)
-		if _, tooDeep := v1.UnwrapRequest(wrapped); tooDeep == nil && kv.Validate(want) == nil && !bytes.Equal(got, wrapped) {
+		if _, tooDeep := v1.UnwrapRequest(wrapped); tooDeep == nil && kvapi.Validate(want) == nil && !bytes.Equal(got, wrapped) {
 			t.Fatal("a sound request was not served as it was sent:", err)
 		}
 	})

@@ -6,7 +6,7 @@ import (
 	"math"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // A list has defaultLimit keys, unless it asks for up to maxLimit.
@@ -15,11 +15,11 @@ const defaultLimit, maxLimit = 1000, 10_000
 // A list ends early at pageBytes, which JSON can make six times as long. The C client takes 64 MiB.
 const pageBytes = 8 << 20
 
-func (f *fields) key() []byte { return f.bytes("key", 1, kv.MaxKeyBytes) }
+func (f *fields) key() []byte { return f.bytes("key", 1, kvapi.MaxKeyBytes) }
 
 // prefix returns the key and the range's end that span it.
 func (f *fields) prefix(shortest int) (key, end []byte) {
-	prefix := string(f.bytes("prefix", shortest, kv.MaxKeyBytes))
+	prefix := string(f.bytes("prefix", shortest, kvapi.MaxKeyBytes))
 	return []byte(max(prefix, "\x00")), []byte(max(pb.PrefixEnd(prefix), "\x00"))
 }
 
@@ -53,7 +53,7 @@ func list(c *call) (members, error) {
 		r.Key, r.RangeEnd = f.prefix(0)
 		r.Limit, r.Revision = cmp.Or(f.optional("limit", maxLimit), defaultLimit), f.optional("at", math.MaxInt64)
 		if f.hasBytes("after_key") {
-			if next := append(f.bytes("after_key", 0, kv.MaxKeyBytes), 0); bytes.Compare(next, r.Key) > 0 {
+			if next := append(f.bytes("after_key", 0, kvapi.MaxKeyBytes), 0); bytes.Compare(next, r.Key) > 0 {
 				r.Key = next
 			}
 		}

@@ -6,7 +6,7 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/queue"
-	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // The group knows a producer's duplicate by the checksum of its request, and keeps that on disk. So these translations
@@ -22,7 +22,7 @@ func (f *fields) fence(then ...*pb.Op) *pb.Request {
 	return nil
 }
 
-func (f *fields) producer() []byte { return f.bytes("producer", 1, kv.MaxProducerName) }
+func (f *fields) producer() []byte { return f.bytes("producer", 1, kvapi.MaxProducerName) }
 
 // An outcome is a whole response, or the result of the one operation behind a fence.
 type outcome interface {
@@ -75,7 +75,7 @@ func alone(op *pb.Op) *pb.Request {
 }
 
 func (f *fields) put() *pb.Op {
-	put := &pb.PutRequest{Key: f.key(), Value: f.bytes("value", 0, kv.MaxRequestBytes), Lease: f.optional("lease", math.MaxInt64)}
+	put := &pb.PutRequest{Key: f.key(), Value: f.bytes("value", 0, kvapi.MaxRequestBytes), Lease: f.optional("lease", math.MaxInt64)}
 	return &pb.Op{Op: &pb.Op_Put{Put: put}}
 }
 

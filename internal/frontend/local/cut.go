@@ -8,7 +8,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/frontend/batcher"
-	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 	"github.com/keelhaul/keelhaul/internal/replica/pace"
 )
 
@@ -88,7 +88,7 @@ func (o *outlet) Send(batch batcher.Batch) (_ batcher.Ticket, bytes int) {
 		}
 	}
 	if out.Ticket = ticketBehind(len(out.proofs)); !batch.ReadOnly {
-		out.Data = kv.Pack(out.Data)
+		out.Data = kvapi.Pack(out.Data)
 	}
 	if o.here {
 		o.release(out)

@@ -8,12 +8,12 @@ import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
-	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 const (
 	// maxRequestBytes is etcd's limit, with room for a session and a checksum.
-	maxRequestBytes = kv.MaxRequestBytes + 128
+	maxRequestBytes = kvapi.MaxRequestBytes + 128
 	// maxDepth is beyond the nesting that the limit on operations allows.
 	maxDepth = 130
 	// maxTxnParts bounds comparisons and operations before they are decoded, which

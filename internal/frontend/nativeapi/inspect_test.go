@@ -15,7 +15,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/config/rights"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
-	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // everyRequest has one request of each kind in the schema, and a transaction
@@ -42,7 +42,7 @@ func TestInspectAgreesWithTheStateMachine(t *testing.T) {
 		wrapped := pb.WrapRequest(request)
 		got, code := inspect(wrapped)
 		internal := request.GetExpiryVotes() != nil || request.GetRevocations() != nil || request.GetNextManifest() != nil
-		if internal != (code != pb.Error_ERROR_NONE) || got.ReadOnly != (!internal && kv.ReadOnly(request)) {
+		if internal != (code != pb.Error_ERROR_NONE) || got.ReadOnly != (!internal && kvapi.ReadOnly(request)) {
 			t.Errorf("%v: read-only %v, %v", request, got.ReadOnly, code)
 		}
 		if allocations := testing.AllocsPerRun(10, func() { inspect(wrapped) }); allocations > 0 {
@@ -113,7 +113,7 @@ func FuzzInspect(f *testing.F) {
 			t.Fatalf("let through %v", request)
 		}
 		// An empty step counts as a write to the machine, which rejects it on either path.
-		if got.ReadOnly && !kv.ReadOnly(request) && kv.Validate(request) == nil {
+		if got.ReadOnly && !kvapi.ReadOnly(request) && kvapi.Validate(request) == nil {
 			t.Fatalf("took %v for a read", request)
 		}
 	})

@@ -14,7 +14,7 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
-	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 const (
@@ -61,9 +61,12 @@ func (m *measurement) count(client string, request *backend.Request) {
 	}
 	var key []byte
 	if !request.Privileged && !request.Renewal {
-		if keys := kv.ReachOf(request.Wrapped).Keys; len(keys) > 0 {
-			key = keys[0][len(kv.KeysPrefix()):]
-		}
+		r, _ := pb.UnwrapRequest(request.Wrapped)
+		kvapi.EachKey(r, func(named, _ []byte) {
+			if len(key) == 0 {
+				key = named
+			}
+		})
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -11,7 +11,7 @@ import (
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
-	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // fakeBackend is a list of revisions, with a feed that a test can cut.
@@ -167,11 +167,11 @@ func encodeChanges(epoch uint64, index int64, events []*v1.Event) []byte {
 	}, nil)
 }
 
-func decodeChanges(encoded []byte) (kv.Changes, error) {
+func decodeChanges(encoded []byte) (kvapi.Changes, error) {
 	response, err := v1.UnwrapResponse(encoded, nil)
 	if err != nil {
-		return kv.Changes{}, err
+		return kvapi.Changes{}, err
 	}
 	events := response.GetHistory().Events
-	return kv.Changes{Epoch: response.Header.Epoch, First: uint64(events[0].Kv.ModRevision), Last: response.Header.Index, Events: events}, nil
+	return kvapi.Changes{Epoch: response.Header.Epoch, First: uint64(events[0].Kv.ModRevision), Last: response.Header.Index, Events: events}, nil
 }

@@ -6,7 +6,7 @@ import (
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
-	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // feedGrace is how long a barrier waits for the feed before turning to history.
@@ -84,7 +84,7 @@ func (b *Broker) survey(now time.Time) (silent bool, due []*Stream) {
 // standing is what a barrier has learned of the history in the broker's epoch.
 type standing struct {
 	compacted int64
-	gaps      kv.Gaps
+	gaps      kvapi.Gaps
 }
 
 // barrier brings the broker up to every write that was acknowledged before the

@@ -19,7 +19,7 @@ import (
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
-	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 const (
@@ -53,7 +53,7 @@ type Broker struct {
 	OnLostRevision func(revision int64)
 
 	backend backend.Backend
-	decode  func([]byte) (kv.Changes, error)
+	decode  func([]byte) (kvapi.Changes, error)
 	ask     func(context.Context, backend.Backend, *v1.Request) (_ *v1.Response, intact func() bool, _ error)
 	life    context.Context
 	stop    context.CancelCauseFunc
@@ -98,9 +98,9 @@ type Broker struct {
 }
 
 // NewBroker starts a broker, which runs until Close.
-func NewBroker(source backend.Backend) *Broker { return newBroker(source, kv.DecodeChanges) }
+func NewBroker(source backend.Backend) *Broker { return newBroker(source, kvapi.DecodeChanges) }
 
-func newBroker(source backend.Backend, decode func([]byte) (kv.Changes, error)) *Broker {
+func newBroker(source backend.Backend, decode func([]byte) (kvapi.Changes, error)) *Broker {
 	b := &Broker{backend: source, decode: decode, ask: backend.AskChecked, feed: make(chan []byte, maxFeedEntries), streams: map[*Stream]struct{}{}}
 	b.reader = reader{goroutine: catchingUp, wake: make(chan struct{}, 1)}
 	b.largeReader = reader{goroutine: readingLarge, wake: make(chan struct{}, 1)}

@@ -19,7 +19,7 @@ import (
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
-	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // A fixture has a broker, its backend and one stream, in simulated time.
@@ -161,7 +161,7 @@ func TestChangesThatAreDamagedAfterTheirCheckEndTheStream(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			tell(t, func(s *fixture) {
 				s.watch(Spec{Key: keyA})
-				s.broker.decode = func(encoded []byte) (kv.Changes, error) {
+				s.broker.decode = func(encoded []byte) (kvapi.Changes, error) {
 					changes, err := decodeChanges(encoded)
 					for _, event := range changes.Events {
 						part(event.Kv)[0] ^= 2

@@ -3,7 +3,7 @@ package watch
 import (
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 const (
@@ -39,8 +39,8 @@ func (e *effort) adjust(took time.Duration, watchers int, idleRead func()) {
 		e.roundTrip = time.Since(began)
 	}
 	e.restAfter(took)
-	fitting := time.Duration(min(max(e.units, 1), kv.MaxHistoryEffort)) * e.allowed() / max(took, 1)
-	e.units = uint32(min(1+took/effortInterval+time.Duration(watchers/watchersPerUnit), 1+fitting, kv.MaxHistoryEffort))
+	fitting := time.Duration(min(max(e.units, 1), kvapi.MaxHistoryEffort)) * e.allowed() / max(took, 1)
+	e.units = uint32(min(1+took/effortInterval+time.Duration(watchers/watchersPerUnit), 1+fitting, kvapi.MaxHistoryEffort))
 }
 
 // failed is told of a read that got no answer, perhaps because it took too long.

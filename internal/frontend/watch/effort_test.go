@@ -7,7 +7,7 @@ import (
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
-	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // highestEffort returns that of the reads which bring some watches up to date, if a unit takes so long.
@@ -50,7 +50,7 @@ func TestReadsOfHistoryStayShortOnASlowMachine(t *testing.T) {
 }
 
 func TestReadsOfHistoryAreLongOnASlowLink(t *testing.T) {
-	if effort := highestEffort(t, 1, 2*time.Millisecond, 400*time.Millisecond); effort != kv.MaxHistoryEffort {
+	if effort := highestEffort(t, 1, 2*time.Millisecond, 400*time.Millisecond); effort != kvapi.MaxHistoryEffort {
 		t.Error("no read had more units than", effort)
 	}
 }

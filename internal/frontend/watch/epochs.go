@@ -6,16 +6,16 @@ import (
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
-	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
-// A watch outlives an epoch only if a roll call opened it, and the watch had nothing from its gap: see [kv.Gap].
+// A watch outlives an epoch only if a roll call opened it, and the watch had nothing from its gap: see [kvapi.Gap].
 // The gaps are read once in each epoch. Only a barrier takes the broker into an epoch, since it can wait for that read.
 
 // epochGaps are the gaps that history has during one epoch. Nobody may change them.
 type epochGaps struct {
 	epoch    uint64
-	gaps     kv.Gaps
+	gaps     kvapi.Gaps
 	checksum uint64
 }
 
@@ -54,7 +54,7 @@ func (b *Broker) gapsIn(ctx context.Context, epoch uint64) (*epochGaps, error) {
 	if err != nil {
 		return nil, err
 	}
-	found := &epochGaps{epoch: response.GetHeader().GetEpoch(), gaps: kv.GapsOf(response.GetEpochs().GetEpochs())}
+	found := &epochGaps{epoch: response.GetHeader().GetEpoch(), gaps: kvapi.GapsOf(response.GetEpochs().GetEpochs())}
 	found.checksum = found.sum()
 	b.gaps.Store(found)
 	return found, nil
@@ -137,7 +137,7 @@ func (b *Broker) NamedAtOnce(epoch uint64, revision int64) bool {
 // namedTimeout bounds how long a client's answer waits for Named.
 const namedTimeout = time.Second
 
-func (b *Broker) noteIfLost(gaps kv.Gaps, revision int64) {
+func (b *Broker) noteIfLost(gaps kvapi.Gaps, revision int64) {
 	if gaps.Lost(revision) && b.OnLostRevision != nil {
 		b.OnLostRevision(revision)
 	}

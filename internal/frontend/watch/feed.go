@@ -8,7 +8,7 @@ import (
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
-	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 const (
@@ -129,7 +129,7 @@ func (b *Broker) dispatch() {
 }
 
 // publish queues the events of whole, consecutive revisions. They share the bytes of encoded, which had this sum before it was checked.
-func (b *Broker) publish(changes kv.Changes, encoded []byte, sum uint64) {
+func (b *Broker) publish(changes kvapi.Changes, encoded []byte, sum uint64) {
 	first, last := int64(changes.First), int64(changes.Last)
 	lookBehindRevisions(changes.Events)
 	b.mutex.Lock()

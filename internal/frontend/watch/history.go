@@ -7,7 +7,7 @@ import (
 	"time"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 const (
@@ -181,7 +181,7 @@ func (b *Broker) fetch(h *reader, r *reading) (*page, error) {
 		piece := response.GetHistory()
 		for _, event := range piece.GetEvents() {
 			if event.GetKv().GetModRevision() < r.until {
-				p.changes, size = append(p.changes, newChange(event)), size+kv.EventBytes(event)
+				p.changes, size = append(p.changes, newChange(event)), size+kvapi.EventBytes(event)
 			}
 		}
 		switch {
@@ -196,7 +196,7 @@ func (b *Broker) fetch(h *reader, r *reading) (*page, error) {
 				return nil, err
 			}
 			p, step, size = &page{first: p.first}, piece.NextStep, 0
-		case size > kv.MaxRevisionBytes:
+		case size > kvapi.MaxRevisionBytes:
 			return &page{epoch: p.epoch, work: p.work, compacted: r.first + 1, compactedKeys: p.keys()}, nil
 		case piece.GetNextStep() > step:
 			step = piece.NextStep
@@ -305,11 +305,11 @@ func parts(watchers []*watcher) []byte {
 	for step := 2; step < 2*len(bounds); step *= 2 {
 		var encoded []byte
 		for group := range slices.Chunk(bounds, step) {
-			if encoded = kv.AppendBound(encoded, group[0]); group[len(group)-1] != unbounded {
-				encoded = kv.AppendBound(encoded, group[len(group)-1])
+			if encoded = kvapi.AppendBound(encoded, group[0]); group[len(group)-1] != unbounded {
+				encoded = kvapi.AppendBound(encoded, group[len(group)-1])
 			}
 		}
-		if len(encoded) <= maxPartsBytes && 2*(len(bounds)/step+1) <= kv.MaxHistoryBounds {
+		if len(encoded) <= maxPartsBytes && 2*(len(bounds)/step+1) <= kvapi.MaxHistoryBounds {
 			return encoded
 		}
 	}

@@ -13,7 +13,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 const (
@@ -159,7 +159,7 @@ func TestPartsCoverEveryWatcherAndAreBounded(t *testing.T) {
 			bound, size := protowire.ConsumeString(rest)
 			bounds, rest = append(bounds, bound), rest[size:]
 		}
-		if len(encoded) > maxPartsBytes || len(bounds) > kv.MaxHistoryBounds || !slices.IsSorted(bounds) {
+		if len(encoded) > maxPartsBytes || len(bounds) > kvapi.MaxHistoryBounds || !slices.IsSorted(bounds) {
 			t.Fatalf("%+v: %d bounds in %d bytes", shape, len(bounds), len(encoded))
 		}
 		for _, w := range watchers {

@@ -12,6 +12,7 @@ import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
@@ -33,13 +34,13 @@ func (m machine) ask(_ context.Context, request *pb.Request) (*pb.Response, erro
 	return m.askAs(0, request)
 }
 
-func (m machine) askAs(owner kv.Owner, request *pb.Request) (*pb.Response, error) {
+func (m machine) askAs(owner kvapi.Owner, request *pb.Request) (*pb.Response, error) {
 	wrapped := pb.WrapRequest(request)
 	var answer []byte
-	if m.Tick(0); kv.ReadOnly(request) {
-		answer = m.ReadBatch(kv.AppendRequest(nil, wrapped))[0]
+	if m.Tick(0); kvapi.ReadOnly(request) {
+		answer = m.ReadBatch(kvapi.AppendRequest(nil, wrapped))[0]
 	} else {
-		data := kv.AppendRequest(nil, wrapped)
+		data := kvapi.AppendRequest(nil, wrapped)
 		if owner != 0 {
 			data = owner.AppendRequest(nil, wrapped)
 		}
@@ -60,7 +61,7 @@ func (m machine) churn(random *rand.Rand, requests int) {
 	for range requests {
 		key, lease := fmt.Appendf(nil, "k%02d", random.IntN(100)), 1+random.Int64N(8)
 		value := bytes.Repeat([]byte{byte(random.Int())}, random.IntN(400))
-		m.askAs([]kv.Owner{0, 0, kv.OwnerOf("a"), kv.OwnerOf("b")}[random.IntN(4)], []*pb.Request{
+		m.askAs([]kvapi.Owner{0, 0, kvapi.OwnerOf("a"), kvapi.OwnerOf("b")}[random.IntN(4)], []*pb.Request{
 			{Op: &pb.Request_Put{Put: &pb.PutRequest{Key: key, Value: value}}},
 			{Op: &pb.Request_Put{Put: &pb.PutRequest{Key: key, Value: value, Lease: lease}}},
 			{Op: &pb.Request_Put{Put: &pb.PutRequest{Key: key, Value: []byte("1")}}},

@@ -11,7 +11,7 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/config/rights"
-	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 func TestABackupNeedsEveryKeyAndARestoreAllRights(t *testing.T) {
@@ -86,7 +86,7 @@ func TestCheckKnowsWhatAGroupTakes(t *testing.T) {
 		return page
 	}
 	for page, takes := range map[*pb.Page]bool{
-		value(kv.MaxRequestBytes - 11): true, value(kv.MaxRequestBytes + 30): false, leases(kv.MaxLeases): true, leases(kv.MaxLeases + 1): false,
+		value(kvapi.MaxRequestBytes - 11): true, value(kvapi.MaxRequestBytes + 30): false, leases(kvapi.MaxLeases): true, leases(kvapi.MaxLeases + 1): false,
 	} {
 		page.Summary = &pb.Summary{Index: 1 << 52, Keys: int64(len(page.Kvs)), Leases: int64(len(page.Leases)), DataBytes: 1 << 30}
 		var file bytes.Buffer

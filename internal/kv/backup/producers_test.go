@@ -9,10 +9,11 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 func TestFileKeepsProducersAndTheirOwners(t *testing.T) {
-	from, to, file, alice := newMachine(kv.Limits{}), newMachine(kv.Limits{}), new(bytes.Buffer), kv.OwnerOf("alice")
+	from, to, file, alice := newMachine(kv.Limits{}), newMachine(kv.Limits{}), new(bytes.Buffer), kvapi.OwnerOf("alice")
 	var sequence uint64
 	addAll := func(m machine, duplicates bool) {
 		for i := range 100 {

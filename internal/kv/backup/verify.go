@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // Verified is what Verify has learned of a sound file.
@@ -146,7 +146,7 @@ func (c *content) add(page *pb.Page) {
 		c.leases[lease.Id] = true
 	}
 	for _, p := range page.Producers {
-		c.producers[string(p.Name)] = savedProducer{p.Sequence, kv.ProducerBytes(p)}
+		c.producers[string(p.Name)] = savedProducer{p.Sequence, kvapi.ProducerBytes(p)}
 	}
 }
 
@@ -155,7 +155,7 @@ func (c *content) validate(step *pb.RestoreRequest) {
 	const longest = math.MaxUint64 // on the wire
 	step.Id = math.MaxUint32
 	session := &pb.Session{Id: longest, Epoch: longest, Sequence: longest, AnsweredBelow: longest}
-	if err := kv.Validate(&pb.Request{Session: session, Op: &pb.Request_Restore{Restore: step}}); err != nil && c.err == nil {
+	if err := kvapi.Validate(&pb.Request{Session: session, Op: &pb.Request_Restore{Restore: step}}); err != nil && c.err == nil {
 		if pairs := step.GetPage().GetKvs(); len(pairs) == 1 && errors.Is(err, pb.Error_ERROR_REQUEST_TOO_LARGE) {
 			err = &TooLargeError{pairs[0]}
 		}
@@ -174,10 +174,10 @@ func (c *content) check(summary *pb.Summary) error {
 	switch {
 	case uint64(c.lastRevision) > summary.Index:
 		return fmt.Errorf("a key has revision %d, beyond the backup's index %d", c.lastRevision, summary.Index)
-	case len(c.leases) > kv.MaxLeases:
-		return fmt.Errorf("it holds %d leases, and a group takes %d", len(c.leases), kv.MaxLeases)
-	case pool > kv.MaxProducerBytes:
-		return fmt.Errorf("it holds %d bytes of producers, and a group takes %d", pool, kv.MaxProducerBytes)
+	case len(c.leases) > kvapi.MaxLeases:
+		return fmt.Errorf("it holds %d leases, and a group takes %d", len(c.leases), kvapi.MaxLeases)
+	case pool > kvapi.MaxProducerBytes:
+		return fmt.Errorf("it holds %d bytes of producers, and a group takes %d", pool, kvapi.MaxProducerBytes)
 	case int64(len(c.producers)) != summary.Producers:
 		return fmt.Errorf("it holds %d producers, and its summary says %d", len(c.producers), summary.Producers)
 	case int64(len(c.live)) != summary.Keys || int64(len(c.leases)) != summary.Leases || size > summary.DataBytes:

@@ -7,7 +7,7 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
-	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/replica/pace"
 )
@@ -130,7 +130,7 @@ func (g *Group) begin(through *node, o *operation, request *pb.Request) *operati
 	}
 	ticket, readOnly := protocol.Nonce(g.random.Uint64()|1), o.value == ""
 	c.history, c.waiting[ticket] = append(c.history, o), o
-	through.deliver(replica.Consensus, protocol.Submit{Ticket: ticket, ReadOnly: readOnly, Data: kv.AppendRequest(nil, o.request)})
+	through.deliver(replica.Consensus, protocol.Submit{Ticket: ticket, ReadOnly: readOnly, Data: kvapi.AppendRequest(nil, o.request)})
 	return o
 }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/base/timeline"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
-	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 	"github.com/keelhaul/keelhaul/internal/replica"
 )
 
@@ -141,7 +141,7 @@ func TestIndexRisesAfterABurstThatIsFasterThanTheLine(t *testing.T) {
 		goBack := g.OldDisks()
 		opened := g.Rises(func() { reboot(n) })
 		put := pb.WrapRequest(&pb.Request{Op: &pb.Request_Put{Put: &pb.PutRequest{Key: []byte("burst")}}})
-		data, seen := bytes.Repeat(kv.AppendRequest(nil, put), puts), opened
+		data, seen := bytes.Repeat(kvapi.AppendRequest(nil, put), puts), opened
 		g.onMail = func(_ *node, mail any) {
 			if answer, ok := mail.(protocol.Answer); ok && len(answer.Replies) == puts {
 				response, _ := pb.UnwrapResponse(answer.Replies[puts-1], put)

@@ -13,7 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/config/manifest/change"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
-	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 	"github.com/keelhaul/keelhaul/internal/replica"
 )
 
@@ -128,7 +128,7 @@ func (o *operator) Record(through manifest.Member, version, proposal []byte) (ch
 	}
 	request := pb.WrapRequest(&pb.Request{Op: &pb.Request_NextManifest{NextManifest: &pb.NextManifestRequest{Seen: version, Replacement: proposal}}})
 	o.ticket, o.reply = protocol.Nonce(g.random.Uint64()|1), nil
-	g.nodes[through.Seat].deliver(replica.Consensus, protocol.Submit{Ticket: o.ticket, ReadOnly: proposal == nil, Data: kv.AppendRequest(nil, request)})
+	g.nodes[through.Seat].deliver(replica.Consensus, protocol.Submit{Ticket: o.ticket, ReadOnly: proposal == nil, Data: kvapi.AppendRequest(nil, request)})
 	g.RunUntil(500*time.Millisecond, func() bool { return o.reply != nil })
 	response, err := pb.UnwrapResponse(o.reply, request)
 	if err == nil {

@@ -6,7 +6,7 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
-	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 	"github.com/keelhaul/keelhaul/internal/replica"
 )
 
@@ -32,7 +32,7 @@ func TestProducersWritesApplyOnceThroughFaults(t *testing.T) {
 			g.Demand(!send("answered", sequence), "a new write is called a duplicate")
 			g.ConvergesWithin(time.Second)
 			for _, n := range g.some(3) {
-				data := kv.AppendRequest(nil, pb.WrapRequest(write("in doubt", sequence)))
+				data := kvapi.AppendRequest(nil, pb.WrapRequest(write("in doubt", sequence)))
 				n.deliver(replica.Consensus, protocol.Submit{Ticket: protocol.Nonce(g.random.Uint64() | 1), Data: data})
 			}
 			g.Run(g.between(0, 10*time.Millisecond))

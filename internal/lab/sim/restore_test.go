@@ -12,14 +12,14 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/timeline"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
-	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/kv/backup"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 	"github.com/keelhaul/keelhaul/internal/replica"
 )
 
 // Operator asks as a client does that sends a request again until it is answered.
 func (g *stage) Operator(_ context.Context, request *pb.Request) (response *pb.Response, err error) {
-	encoded, readOnly := pb.WrapRequest(request), kv.ReadOnly(request)
+	encoded, readOnly := pb.WrapRequest(request), kvapi.ReadOnly(request)
 	defer func() { g.onMail = nil }()
 	for end := g.now + 30*time.Second; response == nil && g.now < end; {
 		ticket := protocol.Nonce(g.random.Uint64() | 1)
@@ -28,7 +28,7 @@ func (g *stage) Operator(_ context.Context, request *pb.Request) (response *pb.R
 				response, err = pb.UnwrapResponse(answer.Replies[0], encoded)
 			}
 		}
-		g.anyServing().deliver(replica.Consensus, protocol.Submit{Ticket: ticket, ReadOnly: readOnly, Data: kv.AppendRequest(nil, encoded)})
+		g.anyServing().deliver(replica.Consensus, protocol.Submit{Ticket: ticket, ReadOnly: readOnly, Data: kvapi.AppendRequest(nil, encoded)})
 		g.RunUntil(3*time.Second, func() bool { return response != nil })
 	}
 	g.Demand(response != nil && err == nil, "no answer: %v", err)
@@ -85,7 +85,7 @@ func TestRestoreMustBeRunAgainAfterAPowerCut(t *testing.T) {
 // afterOneHasStoredARequest does something after a delay, but not before some replica has stored the operator's next request.
 func (g *stage) afterOneHasStoredARequest(delay time.Duration, do func()) {
 	due, tip := g.now+delay, g.leader().view().Tip
-	byOperator := func(b protocol.Batch) bool { return b.Data[0] == kv.AppendRequest(nil, nil)[0] }
+	byOperator := func(b protocol.Batch) bool { return b.Data[0] == kvapi.AppendRequest(nil, nil)[0] }
 	g.after(0, func() {
 		answering := g.onMail
 		g.onMail = func(n *node, mail any) {

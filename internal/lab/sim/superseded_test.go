@@ -11,8 +11,8 @@ import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
-	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/kv/backup"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
@@ -416,7 +416,7 @@ func TestHistoryThatWasSetAsideDuringARestoreCanBeExported(t *testing.T) {
 	tell(t, Options{Replicas: 3}, func(g *stage) {
 		saved, cast := g.Fill(), g.Cast()
 		begin := &pb.RestoreRequest{Id: 1, Step: &pb.RestoreRequest_Begin{Begin: &pb.Summary{Epoch: 1, Index: 1}}}
-		cast[0].post(protocol.Submit{Ticket: 1, Data: kv.AppendRequest(nil, pb.WrapRequest(&pb.Request{Op: &pb.Request_Restore{Restore: begin}}))})
+		cast[0].post(protocol.Submit{Ticket: 1, Data: kvapi.AppendRequest(nil, pb.WrapRequest(&pb.Request{Op: &pb.Request_Restore{Restore: begin}}))})
 		behind := func(n *node) bool { return cast[2].view().Applied.Position < n.view().Applied.Position }
 		g.Demand(g.RunUntil(time.Second, func() bool { return cast[2].view().Restoring && !slices.ContainsFunc(cast, behind) }), "no restore has begun")
 		g.AllowResets()
@@ -432,7 +432,7 @@ func putValues(records []protocol.Record) string {
 	var values strings.Builder
 	for _, record := range records {
 		for _, batch := range record.Bodies {
-			for request := range kv.Writes(batch.Data) {
+			for request := range kvapi.Writes(batch.Data) {
 				values.Write(request.GetPut().GetValue())
 			}
 		}

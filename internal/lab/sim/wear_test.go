@@ -6,7 +6,7 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
-	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 	"github.com/keelhaul/keelhaul/internal/replica"
 )
 
@@ -24,7 +24,7 @@ func TestRequestThatChangesNoKeyCostsOneWrite(t *testing.T) {
 		}
 		renewal := pb.WrapRequest(&pb.Request{Op: &pb.Request_LeaseRenew{LeaseRenew: &pb.LeaseRenewRequest{Id: 7}}})
 		for range 5 {
-			follower.deliver(replica.Consensus, protocol.Submit{Ticket: protocol.Nonce(g.random.Uint64() | 1), Data: kv.AppendRequest(nil, renewal)})
+			follower.deliver(replica.Consensus, protocol.Submit{Ticket: protocol.Nonce(g.random.Uint64() | 1), Data: kvapi.AppendRequest(nil, renewal)})
 			g.Run(3 * time.Second)
 		}
 		g.Demand(writes == 5, "five requests took %d writes", writes)

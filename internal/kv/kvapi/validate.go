@@ -1,4 +1,4 @@
-package kv
+package kvapi
 
 import (
 	"bytes"
@@ -6,9 +6,10 @@ import (
 	"slices"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/timeline"
 )
 
-// ReadOnly reports whether a request is for ReadBatch rather than for the log.
+// ReadOnly reports whether a request changes nothing, and so stays out of the log.
 func ReadOnly(r *pb.Request) bool {
 	switch op := r.Op.(type) {
 	case *pb.Request_Range, *pb.Request_History, *pb.Request_Status, *pb.Request_Hash,
@@ -34,11 +35,12 @@ func writes(r *pb.TxnRequest) bool {
 
 // Validate returns the pb.Error that a client's request would get in any state,
 // or nil. The machine checks again, so this only spares the log.
-func Validate(r *pb.Request) error { return validate(r, r.SizeVT()) }
+func Validate(r *pb.Request) error { return ValidateAtSize(r, r.SizeVT()) }
 
 const valid = pb.Error_ERROR_NONE
 
-func validate(r *pb.Request, size int) error {
+// ValidateAtSize is Validate for a request whose encoded size is known.
+func ValidateAtSize(r *pb.Request, size int) error {
 	code := valid
 	switch op := r.Op.(type) {
 	case nil, *pb.Request_ExpiryVotes:
@@ -57,7 +59,7 @@ func validate(r *pb.Request, size int) error {
 	case *pb.Request_Txn:
 		code = validateTxn(op.Txn)
 	case *pb.Request_LeaseGrant:
-		code = unless(op.LeaseGrant.GetTtl() <= maxTTL, pb.Error_ERROR_LEASE_TTL_TOO_LARGE)
+		code = unless(op.LeaseGrant.GetTtl() <= MaxTTL, pb.Error_ERROR_LEASE_TTL_TOO_LARGE)
 	case *pb.Request_Restore:
 		code = validateRestore(op.Restore)
 		size -= restoreOverhead
@@ -105,40 +107,16 @@ func validatePut(r *pb.PutRequest) pb.Error {
 	)
 }
 
-// maxNestedOps bounds the operations of a transaction at all depths together,
+// MaxNestedOps bounds the operations of a transaction at all depths together,
 // since the check for duplicate keys takes time in their square.
-const maxNestedOps = 4096
-
-// validationWork is the charge for decoding and validating a request of a size.
-func validationWork(r *pb.Request, size int) int64 {
-	parts, writes := countParts(r.GetTxn())
-	writes = min(writes, maxNestedOps)
-	duplicates := writes*writes/2/comparisonsPerWork + writes*int64(size)/2/comparedBytesPerWork
-	return int64(size/decodedBytesPerWork) + parts*itemWork + duplicates
-}
-
-// countParts returns a transaction's comparisons and operations at all depths, and how many of them write.
-func countParts(r *pb.TxnRequest) (parts, writes int64) {
-	parts = int64(len(r.GetCompare()) + len(r.GetSuccess()) + len(r.GetFailure()))
-	for _, ops := range [...][]*pb.Op{r.GetSuccess(), r.GetFailure()} {
-		for _, op := range ops {
-			if nested := op.GetTxn(); nested != nil {
-				nestedParts, nestedWrites := countParts(nested)
-				parts, writes = parts+nestedParts, writes+nestedWrites
-			} else if op.GetRange() == nil {
-				writes++
-			}
-		}
-	}
-	return parts, writes
-}
+const MaxNestedOps = 4096
 
 func validateTxn(r *pb.TxnRequest) pb.Error {
 	total := 0
-	if code := validateOps(r, maxTxnOps, &total); code != valid {
+	if code := validateOps(r, MaxTxnOps, &total); code != valid {
 		return code
 	}
-	if total > maxNestedOps {
+	if total > MaxNestedOps {
 		return pb.Error_ERROR_TOO_MANY_OPS
 	}
 	for _, ops := range [...][]*pb.Op{r.GetSuccess(), r.GetFailure()} {
@@ -227,6 +205,45 @@ func footprintOf(ops []*pb.Op) (f footprint, ok bool) {
 func (f *footprint) covers(key []byte) bool {
 	return slices.ContainsFunc(f.puts, func(put []byte) bool { return bytes.Equal(put, key) }) ||
 		slices.ContainsFunc(f.deletes, func(r *pb.DeleteRangeRequest) bool {
-			return !isOpen(r.RangeEnd) && inRange(key, r.Key, r.RangeEnd)
+			return !IsOpen(r.RangeEnd) && InRange(key, r.Key, r.RangeEnd)
 		})
+}
+
+// IsOpen reports whether the end of a range stands for all later keys.
+func IsOpen(end []byte) bool { return len(end) == 1 && end[0] == 0 }
+
+// InRange reports whether a client's range from first to end holds a key.
+func InRange(key, first, end []byte) bool {
+	if len(end) == 0 {
+		return bytes.Equal(key, first)
+	}
+	return bytes.Compare(key, first) >= 0 && (IsOpen(end) || bytes.Compare(key, end) < 0)
+}
+
+func isProducerName(name []byte) bool { return len(name) > 0 && len(name) <= MaxProducerName }
+
+func validateProducer(r *pb.Request) pb.Error {
+	writesKeys := r.GetPut() != nil || r.GetDeleteRange() != nil || r.GetAdd() != nil || writes(r.GetTxn())
+	fenceFits := len(r.Producer.Released) <= maxReleased && (!r.Producer.Fenced || r.GetTxn() != nil && len(r.GetTxn().Failure) == 0)
+	return unless(writesKeys && fenceFits && isProducerName(r.Producer.Name) && r.Producer.Sequence > 0, pb.Error_ERROR_INVALID_PRODUCER)
+}
+
+// IsSoundProducer reports whether a producer is within the limits.
+func IsSoundProducer(p *pb.SavedProducer) bool {
+	return isProducerName(p.GetName()) && p.Sequence > 0 && len(p.RequestChecksum) == pb.ChecksumSize && len(p.Response) <= MaxProducerResponse
+}
+
+func validateRestore(r *pb.RestoreRequest) pb.Error {
+	ok := r.GetId() != 0 && r.GetStep() != nil && r.GetBegin().GetIndex() < highestIndex && timeline.Era(r.GetBegin().GetEpoch()) < highestEra
+	for _, kv := range r.GetPage().GetKvs() {
+		ordered := kv.GetVersion() > 0 && 0 < kv.CreateRevision && kv.CreateRevision <= kv.ModRevision
+		ok = ok && len(kv.GetKey()) > 0 && (kv.Version == 0 || ordered)
+	}
+	for _, l := range r.GetPage().GetLeases() {
+		ok = ok && l.GetId() != RestoreLease && l.Ttl <= MaxTTL
+	}
+	for _, p := range r.GetPage().GetProducers() {
+		ok = ok && IsSoundProducer(p)
+	}
+	return unless(ok, pb.Error_ERROR_MALFORMED)
 }

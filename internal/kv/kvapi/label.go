@@ -1,4 +1,4 @@
-package kv
+package kvapi
 
 import (
 	"bytes"
@@ -10,18 +10,18 @@ import (
 // ERROR_UNLABELLED if it would change an audited key. Its replica then sends it again, behind a label. Only the state
 // knows what is audited, so no replica has a copy of that which could be late or wrong.
 
-// labelTag begins a label. Like writableTag, it begins no request, so no client can send one.
-const labelTag = 1
+// LabelTag begins a label. Like writableTag, it begins no request, so no client can send one.
+const LabelTag = 1
 
 // WithLabel returns a request, as it would go into a batch, behind a label.
 func WithLabel(request []byte, label *pb.AuditLabel) []byte {
 	encoded, _ := label.MarshalVT()
-	return withPreface(labelTag, encoded, request)
+	return WithPreface(LabelTag, encoded, request)
 }
 
-// splitLabel undoes WithLabel. The label is nil if there is none.
-func splitLabel(request []byte) (*pb.AuditLabel, []byte) {
-	encoded, rest := cutPreface(labelTag, request)
+// SplitLabel undoes WithLabel. The label is nil if there is none.
+func SplitLabel(request []byte) (*pb.AuditLabel, []byte) {
+	encoded, rest := cutPreface(LabelTag, request)
 	if encoded == nil {
 		return nil, request
 	}
@@ -39,21 +39,4 @@ func WantsLabel(wrapped, wrappedRequest []byte) bool {
 	}
 	response, _ := pb.UnwrapResponse(wrapped, wrappedRequest)
 	return response.GetError() == pb.Error_ERROR_UNLABELLED
-}
-
-// now returns nil unless the time is needed, and known.
-func (a *auditor) now() *pb.AuditLabel {
-	if !a.meta.audited || a.host.Time == nil {
-		return nil
-	}
-	return a.host.Time()
-}
-
-// timed labels this replica's votes to end leases, since nobody reads their response.
-func (a *auditor) timed(votes []byte) []byte {
-	if now := a.now(); now != nil {
-		now.Index = uint64(a.meta.index)
-		return WithLabel(votes, now)
-	}
-	return votes
 }

@@ -1,4 +1,4 @@
-package kv
+package kvapi
 
 import (
 	"crypto/sha256"
@@ -25,26 +25,27 @@ func OwnerOf(name string) Owner {
 // WithAllRights returns the owner that stands for the same name, while that has all rights.
 func (o Owner) WithAllRights() Owner { return (o &^ limitedBit).checked() }
 
-// withLimitedRights is the reverse of WithAllRights.
-func (o Owner) withLimitedRights() Owner { return (o | limitedBit).checked() }
+// WithLimitedRights is the reverse of WithAllRights.
+func (o Owner) WithLimitedRights() Owner { return (o | limitedBit).checked() }
 
-// limited returns o if its rights are limited, and otherwise zero.
-func (o Owner) limited() Owner {
+// Limited returns o if its rights are limited, and otherwise zero.
+func (o Owner) Limited() Owner {
 	if o&limitedBit == 0 {
 		return 0
 	}
 	return o
 }
 
-// sameName ignores rights, which may change when a certificate is renewed.
-func (o Owner) sameName(other Owner) bool { return o.WithAllRights() == other.WithAllRights() }
+// SameName ignores rights, which may change when a certificate is renewed.
+func (o Owner) SameName(other Owner) bool { return o.WithAllRights() == other.WithAllRights() }
 
 func (o Owner) checked() Owner {
 	body := o >> ownerCheckBits
 	return body<<ownerCheckBits | body*0x9e3779b97f4a7c15>>(64-ownerCheckBits)
 }
 
-func (o Owner) sane() bool { return o == o.checked() }
+// Sane reports whether the check bits are right.
+func (o Owner) Sane() bool { return o == o.checked() }
 
-// sees reports whether o may see the leases of owner.
-func (o Owner) sees(owner Owner) bool { return o == 0 || o.sameName(owner) }
+// Sees reports whether o may see the leases of owner.
+func (o Owner) Sees(owner Owner) bool { return o == 0 || o.SameName(owner) }

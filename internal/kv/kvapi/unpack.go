@@ -1,4 +1,4 @@
-package kv
+package kvapi
 
 import (
 	"encoding/binary"
@@ -11,37 +11,37 @@ import (
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
 
-// unpack undoes Pack. It appends to a buffer what needs unpacking, and returns that buffer too. A packed batch that
+// Unpack undoes Pack. It appends to a buffer what needs unpacking, and returns that buffer too. A packed batch that
 // was damaged before it was hashed has no requests, so none of them is applied or answered.
-func unpack(buffer, data []byte) (plain, grown []byte) {
+func Unpack(buffer, data []byte) (plain, grown []byte) {
 	rest, size, packed := protocol.CutPackedHeader(data)
 	if !packed {
 		return data, buffer
 	}
-	u := unpacker{in: reader{rest: rest}, out: slices.Grow(buffer, size), end: len(buffer) + size}
+	u := unpacker{in: Reader{Rest: rest}, out: slices.Grow(buffer, size), end: len(buffer) + size}
 	sum := u.word(8)
-	for u.in.more() {
+	for u.in.More() {
 		u.request()
 	}
-	if plain = u.out[len(buffer):]; u.in.broken || len(plain) != size || checksum.OfBytes(plain) != sum {
+	if plain = u.out[len(buffer):]; u.in.Broken || len(plain) != size || checksum.OfBytes(plain) != sum {
 		return nil, buffer
 	}
 	return plain, u.out
 }
 
 type unpacker struct {
-	in     reader
+	in     Reader
 	out    []byte
 	end    int // the length that out must reach
 	shapes shapes
-	author author
+	author Author
 }
 
 func (u *unpacker) require(condition bool) bool {
 	if !condition {
-		u.in = reader{broken: true}
+		u.in = Reader{Broken: true}
 	}
-	return !u.in.broken
+	return !u.in.Broken
 }
 
 // word reads a number of so many bytes.
@@ -55,16 +55,16 @@ func (u *unpacker) request() {
 	head := u.word(1)
 	switch by := head >> shapeBits; {
 	case by >= anOwner:
-		u.author = author(Owner(by<<62 | u.word(ownerBytes)<<ownerCheckBits).checked())
+		u.author = Author(Owner(by<<62 | u.word(ownerBytes)<<ownerCheckBits).checked())
 	case by == anyAuthor:
-		u.author = author(u.in.number())
+		u.author = Author(u.in.Number())
 	}
 	u.out = binary.AppendUvarint(u.out, uint64(u.author))
 	switch number := int(head % (1 << shapeBits)); {
 	case number == asItIs:
-		u.out = appendBytes(u.out, u.in.bytes())
+		u.out = AppendBytes(u.out, u.in.Bytes())
 	case number == newShape:
-		if steps := u.in.bytes(); u.require(len(steps) <= maxSteps && len(u.shapes) < maxShapes) {
+		if steps := u.in.Bytes(); u.require(len(steps) <= maxSteps && len(u.shapes) < maxShapes) {
 			u.rebuild(u.shapes.add(steps))
 		}
 	case u.require(number-firstShape < len(u.shapes)):
@@ -92,14 +92,14 @@ func (u *unpacker) rebuild(s *shape) {
 				open = open[:last]
 			}
 		case aValue:
-			u.out = appendBytes(append(u.out, tag), u.in.bytes())
+			u.out = AppendBytes(append(u.out, tag), u.in.Bytes())
 		case aKey:
 			u.changeKey(s)
 			fallthrough
 		case sameKey:
-			u.out = appendBytes(append(u.out, tag), s.key)
+			u.out = AppendBytes(append(u.out, tag), s.key)
 		case nearNumber:
-			s.numbers[i] += uint64(protowire.DecodeZigZag(uint64(u.in.number())))
+			s.numbers[i] += uint64(protowire.DecodeZigZag(uint64(u.in.Number())))
 			u.out = binary.AppendUvarint(append(u.out, tag), s.numbers[i])
 		case wideNumber:
 			u.out = binary.AppendUvarint(append(u.out, tag), u.word(8))
@@ -129,7 +129,7 @@ func (u *unpacker) changeKey(s *shape) {
 	change := u.word(1)
 	dropped, added := change>>4, change&15
 	if change == longChange {
-		dropped, added = uint64(u.in.number()), uint64(u.in.number())
+		dropped, added = uint64(u.in.Number()), uint64(u.in.Number())
 	}
 	if u.require(dropped <= uint64(len(s.key))) {
 		s.key = append(s.key[:len(s.key)-int(dropped)], u.in.take(added)...)

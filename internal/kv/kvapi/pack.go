@@ -1,4 +1,4 @@
-package kv
+package kvapi
 
 import (
 	"bytes"
@@ -109,7 +109,7 @@ func (l layout) field(number byte) layout {
 type packer struct {
 	out    []byte
 	shapes shapes
-	author author
+	author Author
 
 	// The current request: its steps, the content of each, and its last key.
 	steps    []byte
@@ -129,7 +129,7 @@ func Pack(data []byte) []byte {
 	}
 	p := packer{out: protocol.AppendPackedHeader(make([]byte, 0, len(data)*2/3), len(data)), contents: make([]content, 0, maxSteps/2)}
 	p.out = binary.LittleEndian.AppendUint64(p.out, checksum.OfBytes(data))
-	for by, wrapped := range requests(data) {
+	for by, wrapped := range Requests(data) {
 		p.add(by, wrapped)
 	}
 	if len(p.out) > len(data)*15/16 {
@@ -138,7 +138,7 @@ func Pack(data []byte) []byte {
 	return p.out
 }
 
-func (p *packer) add(by author, wrapped []byte) {
+func (p *packer) add(by Author, wrapped []byte) {
 	p.steps, p.contents, p.key = p.steps[:0], p.contents[:0], nil
 	// A request with a wrong checksum keeps it, so that it fails alone.
 	size := len(wrapped) - pb.ChecksumSize
@@ -150,11 +150,11 @@ func (p *packer) add(by author, wrapped []byte) {
 		p.appendContents(&p.shapes[known])
 	case fits && len(p.shapes) < maxShapes:
 		p.appendHead(newShape, by)
-		p.out = appendBytes(p.out, p.steps)
+		p.out = AppendBytes(p.out, p.steps)
 		p.appendContents(p.shapes.add(bytes.Clone(p.steps)))
 	default:
 		p.appendHead(asItIs, by)
-		p.out = appendBytes(p.out, wrapped)
+		p.out = AppendBytes(p.out, wrapped)
 	}
 }
 
@@ -209,11 +209,11 @@ func kindOfNumber(number uint64) byte {
 	return wideNumber
 }
 
-func (p *packer) appendHead(shape byte, by author) {
+func (p *packer) appendHead(shape byte, by Author) {
 	switch owner := Owner(by); {
 	case by == p.author:
 		p.out = append(p.out, sameAuthor<<shapeBits|shape)
-	case owner.sane():
+	case owner.Sane():
 		p.out = append(p.out, (anOwner|byte(owner>>62))<<shapeBits|shape)
 		p.out = binary.LittleEndian.AppendUint64(p.out, uint64(owner>>ownerCheckBits))[:len(p.out)+ownerBytes]
 	default:
@@ -226,7 +226,7 @@ func (p *packer) appendContents(s *shape) {
 	for i, step := range s.steps {
 		switch c := &p.contents[i]; step >> 4 {
 		case aValue:
-			p.out = appendBytes(p.out, c.bytes)
+			p.out = AppendBytes(p.out, c.bytes)
 		case aKey:
 			p.appendKey(s.key, c.bytes)
 			s.key = append(s.key[:0], c.bytes...)
@@ -251,7 +251,7 @@ func (p *packer) appendKey(last, key []byte) {
 	if dropped, added := len(last)-shared, len(key)-shared; max(dropped, added) < 15 {
 		p.out = append(p.out, byte(dropped<<4|added))
 	} else {
-		p.out = appendNumbers(append(p.out, longChange), int64(dropped), int64(added))
+		p.out = AppendNumbers(append(p.out, longChange), int64(dropped), int64(added))
 	}
 	p.out = append(p.out, key[shared:]...)
 }
