@@ -75,3 +75,45 @@ func TestHoldersThatHaveFetchedAheadSetTheLostWriteAside(t *testing.T) {
 		g.Exports(holders, put)
 	})
 }
+
+// Both logs have ballots of one round, and the holder's ranks higher. The other's seal is then the proof that the holder stores.
+func TestAHolderWhoseSealGivesWayToProofSetsTheLostWriteAside(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.AllowResets()
+		g.Put("feeder/7")
+		g.ConvergesWithin(time.Second)
+		machine, holder, stale := g.nodes[0], g.nodes[1], g.nodes[2]
+		for _, n := range g.nodes {
+			n.kill()
+		}
+		before := machine.clone()
+		g.oldRunDir = machine.runDir.Clone()
+		elect := func(nonces uint64, absent *node) protocol.Ballot {
+			machine.config.Random = func() uint64 { return nonces | g.random.Uint64()>>1 }
+			g.CutOff(absent)
+			g.Start(without(g.nodes, absent)...)
+			g.ConvergesWithin(3 * time.Second)
+			return g.leader().view().Leader
+		}
+		first := elect(1<<63, stale)
+		put := g.Put("feeder/7")
+		g.Run(200 * time.Millisecond)
+		machine.kill()
+		holder.kill()
+		machine.restore(before)
+		machine.runDir.Restore(g.oldRunDir)
+		second := elect(0, holder)
+		g.Demand(first.Round == second.Round && first.Above(second), "the ballots are %v and %v", first, second)
+		for range 5 {
+			g.Put("other")
+		}
+
+		g.Heal()
+		holder.start()
+		g.Run(3 * time.Second)
+		g.ConvergesWithin(bound)
+		g.checker.judgeFrom = g.now
+		g.Lost(g.ResetOnce(), put)
+		g.Exports([]*node{holder}, put)
+	})
+}
