@@ -21,7 +21,7 @@ import (
 func TestPowerCutWithOneDeadOpensAnEpochAndLosesNothing(t *testing.T) {
 	g := startGroup(t, lowered)
 	since := time.Now()
-	g.takesPrecaution(since, seats(2, 9), g.cutPower(seats(1, 1)))
+	g.takesPrecaution(oneReset, since, seats(2, 9), g.cutPower(seats(1, 1)))
 }
 
 func TestPowerCutWithFourDeadWaitsUntilTwoReturn(t *testing.T) {
@@ -30,7 +30,7 @@ func TestPowerCutWithFourDeadWaitsUntilTwoReturn(t *testing.T) {
 	g.waitsFor(seats(6, 9), seats(1, 5))
 	reviveLast := each(g.Kill, seats(8, 9))
 	revive()
-	g.takesPrecaution(time.Time{}, seats(1, 7), reviveLast)
+	g.takesPrecaution(oneReset, time.Time{}, seats(1, 7), reviveLast)
 }
 
 func TestReplacingTheDeadEndsAWaitInANewEpoch(t *testing.T) {
@@ -51,7 +51,7 @@ func TestGiveUpAfterEndsAWait(t *testing.T) {
 func TestWithOldDisksZeroAnyFiveServeAfterAPowerCut(t *testing.T) {
 	g := startGroup(t, cluster.Options{Replicas: 9, Settings: "old_disks = 0"})
 	since := time.Now()
-	g.takesPrecaution(since, seats(1, 5), g.cutPower(seats(6, 9)))
+	g.takesPrecaution(oneReset, since, seats(1, 5), g.cutPower(seats(6, 9)))
 }
 
 // The dead replica is the last holder of some writes.
@@ -77,7 +77,7 @@ func TestPowerCutWithAFullDiskNamesThatReplicaAndLosesNothing(t *testing.T) {
 	empty := g.FillDisk(2)
 	since := time.Now()
 	restart()
-	g.takesPrecaution(since, seats(1, 2), empty)
+	g.takesPrecaution(oneRollCall, since, seats(1, 2), empty)
 	if !strings.Contains(g.log(0), `"waiting for r3;`) {
 		t.Errorf("r1 did not say that it waited for r3:\n%s", g.log(0))
 	}

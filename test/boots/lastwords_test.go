@@ -62,7 +62,7 @@ func TestTenOutliveAnUnwarnedBlackoutThatKillsOne(t *testing.T) {
 	reconnect()
 	g.inject(restore, seats(2, 5))
 	restart()
-	g.keptEverything(seats(2, 10), oneReset)
+	g.keptEverything(seats(2, 10), oneRollCall)
 }
 
 func (g *group) without(some []int) []int {

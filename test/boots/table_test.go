@@ -81,9 +81,9 @@ func TestPowerCutOnNineOldDisksAnnouncesWhatItLost(t *testing.T) {
 }
 
 // takesPrecaution checks that one precautionary epoch opens, not before its time, and that it loses nothing.
-func (g *group) takesPrecaution(since time.Time, present []int, revive func()) {
+func (g *group) takesPrecaution(want epochs, since time.Time, present []int, revive func()) {
 	g.t.Helper()
-	g.keptEverything(present, oneReset)
+	g.keptEverything(present, want)
 	for _, w := range g.writesSince(since) {
 		if w.stamp.Epoch > 1 && w.sent.Before(since.Add(bootGrace-writeTimeout)) {
 			g.t.Fatalf("the epoch had opened after %v", w.sent.Sub(since)+writeTimeout)
@@ -93,7 +93,7 @@ func (g *group) takesPrecaution(since time.Time, present []int, revive func()) {
 		g.t.Error("no log calls the epoch a precaution")
 	}
 	revive()
-	g.keptEverything(g.all, oneReset)
+	g.keptEverything(g.all, want)
 }
 
 // Of the five holders of the last writes, two are dead and two have old disks.
@@ -106,7 +106,7 @@ func TestPowerCutWithTwoDeadOpensAnEpochAndLosesNothing(t *testing.T) {
 	g.inject(restore, seats(3, 4))
 	since := time.Now()
 	restart()
-	g.takesPrecaution(since, seats(3, 9), revive)
+	g.takesPrecaution(oneReset, since, seats(3, 9), revive)
 }
 
 func TestPowerCutWithThreeDeadWaits(t *testing.T) {
@@ -160,7 +160,7 @@ func TestOneDeadAndFourBootOpensAnEpochAndLosesNothing(t *testing.T) {
 	g.serves(seats(2, 9))
 	since := time.Now()
 	each(g.Reboot, seats(2, 5))()
-	g.takesPrecaution(since, seats(2, 9), revive)
+	g.takesPrecaution(oneReset, since, seats(2, 9), revive)
 }
 
 func TestFiveWipedOpenAnEpochWithWhatTheOthersHold(t *testing.T) {

@@ -11,12 +11,19 @@ import (
 // A majority of ten is six, and a minority is still four. So one seat may stay dead after a blackout.
 var ten = Options{Replicas: 10}
 
+// StoodInForARollCall demands that one precaution has opened the only epoch, which is marked as a roll call's.
+func (g *stage) StoodInForARollCall() {
+	g.t.Helper()
+	epochs := g.Epochs()
+	g.Demand(g.resets() == 1 && len(epochs) == 1 && epochs[0].RollCall, "%d resets, with the records %v", g.resets(), epochs)
+	g.Lifted(epochs[0])
+}
+
 func TestTenOutliveABlackoutThatKillsOne(t *testing.T) {
 	slow.Test(t)
 	variants(t, ten, map[string]int{"no old disk": 0, "four old disks": 4}, func(g *stage, old int) {
 		puts, cast := g.Fill(), g.Cast()
 		put, before := g.WriteOnlyOn(6, cast)
-		g.AllowResets()
 		g.Blackout(cast[0])
 		for i := 1; i <= old; i++ {
 			cast[i].restore(before[i])
@@ -25,7 +32,7 @@ func TestTenOutliveABlackoutThatKillsOne(t *testing.T) {
 		g.AnswersNothing(14*time.Second, cast[1:]...)
 		g.ConvergesWithin(4 * time.Second)
 		g.Reads(append(puts, put)...)
-		g.ResetOnce()
+		g.StoodInForARollCall()
 	})
 }
 

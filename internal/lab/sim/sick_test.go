@@ -28,8 +28,11 @@ func TestVoterThatCannotWriteIsNotCountedOn(t *testing.T) {
 			reboot(cast[:4]...)
 		}
 		g.ConvergesWithin(20 * time.Second)
-		g.Reads(puts...)
-		g.ResetOnce()
+		if g.Reads(puts...); wiped {
+			g.ResetOnce()
+		} else {
+			g.StoodInForARollCall()
+		}
 		full.toil.stalled = 0
 		g.Heal()
 		g.ConvergesWithin(bound)
