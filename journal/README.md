@@ -88,6 +88,7 @@ below](#terms) at hand. Then, for the main ideas in half an hour:
 | [Members change by manifests that the authority signs](protocol/members-change-by-signed-manifests.md) | A change is one election. The assumption that we began with was too weak. |
 | [The proof keeps only the argument](protocol/the-proof-keeps-only-the-argument.md) | What it leaves out, and the work that the design builds on. |
 | [The authority keeps only a manifest that a member has taken](protocol/the-authority-keeps-only-what-a-member-took.md) | Two interrupted commands could lose writes. What is left needs two partitions too. |
+| [Members pledge themselves to a change](protocol/members-pledge-themselves-to-a-change.md) | A record beside the keys outlives a lossy epoch, so no rival is signed, and the operator has no new step. |
 | [A replica keeps its manifest beside its keys](protocol/a-replica-keeps-its-manifest-beside-its-keys.md) | With the data, two wipes of five revive the first three. |
 | [A name is a seat, and a tenure tells its holders apart](protocol/a-name-is-a-seat.md) | Twelve names last for ever, and `[[replicas]]` stays. |
 | [Each part of the consensus node writes only itself](protocol/each-part-writes-only-itself.md) | From 211 methods on one type to 68, with a test as the guard and equal traces as the evidence. |

@@ -50,7 +50,9 @@ We then tried to hold the first manifest back: no ballot of it is won on a log t
 
 The longer hold also never ends if the second was recorded and never signed. The group then needs an operator although all its members are present, so this rule was not built either.
 Still untried: replicas could take up the second from its record, or prefer the rival under which an entry has been sealed. With four seats the two rivals' majorities need share no seat, so both can have one.
-`TestKnownBugARivalManifestUndoesTheWritesUnderTheFirst` shows the loss in the simulator.
+An expected failure showed the loss in the simulator.
+
+**Since then.** [Pledges](members-pledge-themselves-to-a-change.md) keep the second manifest from being signed.
 
 ## Cost
 

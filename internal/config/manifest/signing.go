@@ -83,6 +83,16 @@ func (m *Manifest) Proposed(record []byte, authority *ecdsa.PublicKey) *Manifest
 	return nil
 }
 
+// FirstProposal returns the first of some texts that the authority has proposed to follow this manifest, or nil.
+func (m *Manifest) FirstProposal(authority *ecdsa.PublicKey, texts ...[]byte) []byte {
+	for _, text := range texts {
+		if len(text) > 0 && m.Proposed(text, authority) != nil {
+			return text
+		}
+	}
+	return nil
+}
+
 // Sign returns a manifest with its signature and its secrets.
 func (a Authority) Sign(m *Manifest) (*Manifest, error) {
 	key, err := a.Key.Bytes()

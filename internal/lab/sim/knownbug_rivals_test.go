@@ -5,22 +5,10 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/slow"
-	"github.com/keelhaul/keelhaul/internal/config/manifest"
-	"github.com/keelhaul/keelhaul/internal/config/manifest/change"
 )
 
-// Strand signs the first manifest, and gives it only to a member that is cut off at that moment, like those that are away.
-func (g *stage) Strand(remove, on *node, away ...*node) *manifest.Manifest {
-	g.SignOnly(change.Goal{Remove: &remove.seat}, 1)
-	o := g.Authority()
-	stranded := o.latest()
-	o.signed = o.signed[:1]
-	g.CutOff(append(away, on)...)
-	on.adopt(stranded)
-	return stranded
-}
-
-func TestKnownBugARivalManifestUndoesTheWritesUnderTheFirst(t *testing.T) {
+// The images of a majority go back, with all that lies beside the keys.
+func TestKnownBugARivalManifestUndoesWritesIfTheKeysGoBackToo(t *testing.T) {
 	slow.Test(t)
 	tell(t, Options{Replicas: 5}, func(g *stage) {
 		o, a, b := g.Authority(), g.nodes[0], g.nodes[1]
@@ -34,6 +22,7 @@ func TestKnownBugARivalManifestUndoesTheWritesUnderTheFirst(t *testing.T) {
 		for _, n := range g.nodes[1:] {
 			g.Swap(n, old[n.seat])
 		}
+		g.ForgetPledges()
 		g.GoOn(2, a)
 		second := g.Strand(g.nodes[4], b, a)
 

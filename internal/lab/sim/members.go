@@ -106,15 +106,27 @@ func (o *operator) pass(d time.Duration) bool {
 }
 
 // Tell implements [change.Group].
-func (o *operator) Tell(m *manifest.Manifest, to []manifest.Member) (reports [protocol.MaxSeats]*change.Report) {
-	g := o.group
+func (o *operator) Tell(m *manifest.Manifest, to []manifest.Member) [protocol.MaxSeats]*change.Report {
 	o.onSigned(m)
+	return o.tellEach(to, m, nil)
+}
+
+// Pledge implements [change.Group].
+func (o *operator) Pledge(proposal []byte, to []manifest.Member) [protocol.MaxSeats]*change.Report {
+	return o.tellEach(to, o.signed[0], proposal)
+}
+
+func (o *operator) tellEach(to []manifest.Member, m *manifest.Manifest, proposal []byte) (reports [protocol.MaxSeats]*change.Report) {
+	g := o.group
 	for _, member := range to {
 		if n := g.nodes[member.Seat]; o.pass(g.network.latency) && n.running() && n.tenure == member.Tenure && !g.checker.away.Has(n.seat) {
 			n.adopt(m)
+			n.pledge = n.manifest.FirstProposal(&o.authority.Key.PublicKey, n.pledge, proposal)
 			view := n.view()
 			admitted := view.State == consensus.StateServing || view.State == consensus.StateStandby
-			reports[n.seat] = &change.Report{Manifest: n.manifest.Public(), Lasting: true, Ready: admitted && view.Members == n.manifest.Membership()}
+			reports[n.seat] = &change.Report{
+				Manifest: n.manifest.Public(), Lasting: true, Ready: admitted && view.Members == n.manifest.Membership(), Pledge: n.pledge,
+			}
 		}
 	}
 	return reports
@@ -171,8 +183,10 @@ func (o *operator) Wait(reason string) error {
 
 func (n *node) listed() bool { return n.manifest == nil || n.manifest.Lists(n.seat, n.tenure) }
 
-// install gives a machine a manifest, whatever it had.
-func (n *node) install(m *manifest.Manifest) { n.manifest, n.signer = m, m.Signer(secret, n.seat) }
+// install gives a machine a manifest, whatever it had, and no pledge.
+func (n *node) install(m *manifest.Manifest) {
+	n.manifest, n.signer, n.pledge = m, m.Signer(secret, n.seat), nil
+}
 
 func (n *node) adopt(m *manifest.Manifest) {
 	if m.Compare(n.manifest) <= 0 {

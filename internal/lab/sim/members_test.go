@@ -347,7 +347,7 @@ func TestLeasesExpireOnceAllFoundersHaveGone(t *testing.T) {
 	})
 }
 
-// One copy of the authority signs a manifest that nobody gets, and old disks lose its record. Another copy then
+// One copy of the authority signs a manifest that nobody gets, and old images lose its record and its pledges. Another copy then
 // signs a second of that number, under which the group works until the first turns up. Either may have the higher hash.
 func TestOfTwoManifestsOfOneNumberTheForgottenOneYields(t *testing.T) {
 	variants(t, Options{Replicas: 5}, map[string][2]protocol.Seat{"r4 first": {3, 4}, "r5 first": {4, 3}}, func(g *stage, removed [2]protocol.Seat) {
@@ -357,6 +357,7 @@ func TestOfTwoManifestsOfOneNumberTheForgottenOneYields(t *testing.T) {
 		forgotten := o.latest()
 		o.signed, o.forgotten = o.signed[:1], forgotten
 		g.AllowUntracedLoss()
+		g.ForgetPledges()
 		g.Rises(goBack)
 		g.Remove(removed[1])
 		puts := g.Fill()
@@ -379,6 +380,7 @@ func TestTwoInterruptedChangesLoseNoWrite(t *testing.T) {
 		firstCopy := o.kept
 		o.signed, o.forgotten = o.signed[:1], o.latest()
 		g.AllowUntracedLoss()
+		g.ForgetPledges()
 		g.Rises(goBack)
 		g.SignOnly(second, 1)
 		secondCopy := o.kept

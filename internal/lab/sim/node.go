@@ -98,6 +98,7 @@ type node struct {
 	manifest *manifest.Manifest
 	tenure   manifest.Tenure
 	signer   *protocol.Signer
+	pledge   []byte
 	// runDir outlives the process, but not a boot.
 	runDir *disk.Memory
 	// diskReads counts the turns of the actors that use the disk.

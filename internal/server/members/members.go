@@ -22,14 +22,14 @@ import (
 )
 
 const (
-	// TellPath takes a manifest, and answers with a [change.Report].
+	// TellPath takes a manifest, or a proposal to be pledged to, and answers with a [change.Report].
 	TellPath = "/keelhaul/authority/manifest"
 	// RecordPath takes a proposal, and answers with a [change.Record].
 	RecordPath = "/keelhaul/authority/next-manifest"
 )
 
 // call is the body of a POST to either path. It may be empty.
-type call struct{ Text, Version []byte }
+type call struct{ Text, Version, Pledge []byte }
 
 const (
 	callTimeout = 2 * time.Second
@@ -55,7 +55,9 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	case r.URL.Path == TellPath:
 		h.Config.Adopt(c.Text)
-		answer = h.Report()
+		report := h.Report()
+		report.Pledge = h.Config.Pledge(c.Pledge)
+		answer = report
 	case len(c.Text) > 0 && h.Config.Manifest().Proposed(c.Text, h.Config.AuthorityKey) == nil:
 		http.Error(w, "the authority has not proposed that as the next manifest", http.StatusForbidden)
 		return
@@ -76,7 +78,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func decode(body io.Reader, into any) error {
-	return json.NewDecoder(io.LimitReader(body, 2*manifest.MaxBytes)).Decode(into)
+	return json.NewDecoder(io.LimitReader(body, 3*manifest.MaxBytes)).Decode(into)
 }
 
 // Group implements [change.Group] until its context ends.
@@ -93,12 +95,21 @@ type Group struct {
 }
 
 // Tell implements [change.Group].
-func (g *Group) Tell(m *manifest.Manifest, to []manifest.Member) (reports [protocol.MaxSeats]*change.Report) {
+func (g *Group) Tell(m *manifest.Manifest, to []manifest.Member) [protocol.MaxSeats]*change.Report {
+	return g.tellEach(to, func(member manifest.Member) call { return call{Text: m.TextFor(member.Seat, member.Tenure)} })
+}
+
+// Pledge implements [change.Group].
+func (g *Group) Pledge(proposal []byte, to []manifest.Member) [protocol.MaxSeats]*change.Report {
+	return g.tellEach(to, func(manifest.Member) call { return call{Pledge: proposal} })
+}
+
+func (g *Group) tellEach(to []manifest.Member, what func(manifest.Member) call) (reports [protocol.MaxSeats]*change.Report) {
 	var telling sync.WaitGroup
 	failures := make([]error, len(to))
 	for i, member := range to {
 		telling.Go(func() {
-			if reports[member.Seat], failures[i] = g.tell(m, member); failures[i] != nil {
+			if reports[member.Seat], failures[i] = g.tell(member, what(member)); failures[i] != nil {
 				failures[i] = fmt.Errorf("%v: %w", member.Seat, failures[i])
 			}
 		})
@@ -110,12 +121,12 @@ func (g *Group) Tell(m *manifest.Manifest, to []manifest.Member) (reports [proto
 	return reports
 }
 
-func (g *Group) tell(m *manifest.Manifest, to manifest.Member) (*change.Report, error) {
+func (g *Group) tell(to manifest.Member, c call) (*change.Report, error) {
 	report := new(change.Report)
-	if err := g.post(to, TellPath, call{Text: m.TextFor(to.Seat, to.Tenure)}, report); err != nil {
+	if err := g.post(to, TellPath, c, report); err != nil {
 		return nil, err
 	}
-	if report.Group != m.Group || report.Seat != to.Seat {
+	if report.Group != g.Group.GroupName() || report.Seat != to.Seat {
 		return nil, fmt.Errorf("%v of group %s answers at its address", report.Seat, report.Group)
 	}
 	return report, nil
@@ -123,7 +134,7 @@ func (g *Group) tell(m *manifest.Manifest, to manifest.Member) (*change.Report, 
 
 // Record implements [change.Group].
 func (g *Group) Record(through manifest.Member, version, proposal []byte) (record change.Record, err error) {
-	err = g.post(through, RecordPath, call{proposal, version}, &record)
+	err = g.post(through, RecordPath, call{Text: proposal, Version: version}, &record)
 	return record, err
 }
 

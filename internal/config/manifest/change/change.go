@@ -1,7 +1,8 @@
 // Package change takes a group from its members to those that an operator wants, one manifest at a time.
 //
-// A manifest is first recorded in the group's log, by compare-and-set, once an entry of its predecessor has been sealed. Only
-// then is it signed. So each number has one manifest, and a majority of a manifest has all earlier writes before the next exists.
+// A manifest is first recorded in the group's log, by compare-and-set, once an entry of its predecessor has been sealed. It is
+// signed only once a majority has pledged itself to that record. So each number has one manifest, and a majority of a
+// manifest has all earlier writes before the next exists.
 //
 // Each step follows from what the group says, and none from what this process remembers. So a change that was interrupted can
 // be run again, from any copy of the authority. The package has no clock or socket, and runs in the simulator too.
@@ -27,6 +28,8 @@ type Report struct {
 	Lasting  bool
 	// Ready is set if it has caught up under that manifest and is in the roster, so that its vote counts or could.
 	Ready bool
+	// Pledge is the proposal for the next manifest to which it has pledged itself.
+	Pledge []byte
 }
 
 // Record is what the group's state holds, as of a sealed entry.
@@ -50,6 +53,8 @@ type Group interface {
 	Tell(m *manifest.Manifest, to []manifest.Member) [protocol.MaxSeats]*Report
 	// Record replaces the proposal that has a version, if it is given another, and returns the record as it then is.
 	Record(through manifest.Member, version, proposal []byte) (Record, error)
+	// Pledge asks some replicas to pledge themselves to a proposal, and returns the reports of those that answer.
+	Pledge(proposal []byte, to []manifest.Member) [protocol.MaxSeats]*Report
 	// Keep saves a manifest with the authority.
 	Keep(m *manifest.Manifest) error
 	// Wait lets a moment pass. An error ends the change.
@@ -65,7 +70,8 @@ type Change struct {
 	// Answering, Obeying, Lasting and Ready are from the last reports. The last three are about Latest.
 	Answering, Obeying, Lasting, Ready protocol.Seats
 
-	turn int
+	pledges pledges
+	turn    int
 }
 
 const service = "the group to serve"
@@ -73,7 +79,9 @@ const service = "the group to serve"
 // Survey gives the members the latest manifest, and learns of any later one from them.
 func (c *Change) Survey() error {
 	c.Answering, c.Obeying, c.Lasting, c.Ready = 0, 0, 0, 0
-	for i, report := range c.Group.Tell(c.Latest, c.Latest.Members) {
+	reports := c.Group.Tell(c.Latest, c.Latest.Members)
+	c.pledges = c.pledgesIn(reports)
+	for i, report := range reports {
 		if report == nil {
 			continue
 		}
@@ -135,8 +143,9 @@ func (c *Change) step(goal Goal) (done bool, err error) {
 	if err != nil || record.InForce != c.Latest.Number() {
 		return false, c.Group.Wait(service)
 	}
-	// What has been recorded may have been signed, so nothing else can take its number.
-	next := c.Latest.Proposed(record.Proposal, &c.Authority.Key.PublicKey)
+	// What has been recorded or pledged may have been signed, so nothing else can take its number.
+	proposal := c.pledges.favourite(record.Proposal)
+	next := c.Latest.Proposed(proposal, &c.Authority.Key.PublicKey)
 	recorded := next != nil
 	if !recorded {
 		if next, err = goal.next(c.Latest); err != nil {
@@ -149,11 +158,10 @@ func (c *Change) step(goal Goal) (done bool, err error) {
 	case next == nil:
 		return true, nil
 	case recorded:
-		return false, c.enact(next)
+		return false, c.enact(next, proposal)
 	}
 	next.Epoch = record.Epoch
-	proposal, err := c.Authority.Propose(next)
-	if err != nil {
+	if proposal, err = c.Authority.Propose(next); err != nil {
 		return false, err
 	}
 	if _, err := c.Group.Record(through, record.Version, proposal); err != nil {
@@ -165,8 +173,11 @@ func (c *Change) step(goal Goal) (done bool, err error) {
 // enact signs a manifest. Those who stay hear of it first, since one that leaves stops passing it on.
 //
 // A manifest that no member takes is dropped, and signed again from the record. If the authority kept it, it could
-// outlive that record in a lossy epoch, and later displace a rival under which the group had taken writes.
-func (c *Change) enact(next *manifest.Manifest) error {
+// outlive that record and its pledges, and later displace a rival under which the group had taken writes.
+func (c *Change) enact(next *manifest.Manifest, proposal []byte) error {
+	if awaited := c.gatherPledges(proposal); awaited != "" {
+		return c.Group.Wait(awaited)
+	}
 	signed, err := c.Authority.Sign(next)
 	if err != nil {
 		return err

@@ -30,6 +30,13 @@ func (g *unsealed) Record(_ manifest.Member, _, proposal []byte) (Record, error)
 	return Record{Proposal: g.proposal}, nil
 }
 
+func (*unsealed) Pledge(proposal []byte, to []manifest.Member) (reports [protocol.MaxSeats]*Report) {
+	for _, member := range to {
+		reports[member.Seat] = &Report{Pledge: proposal}
+	}
+	return reports
+}
+
 func (*unsealed) Keep(*manifest.Manifest) error { return nil }
 func (*unsealed) Wait(string) error             { return errWaits }
 
