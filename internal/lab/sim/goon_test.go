@@ -93,6 +93,32 @@ func TestGoOnAnnouncesALossToADeadAndOldMajorityAndTheDeadSetItAside(t *testing.
 	})
 }
 
+// The power fails as the write is answered, so its last holder has no seal by which to tell that it was confirmed.
+func TestTheDeadSetAsideAWriteWhoseSealTheyNeverStored(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.AllowUntracedLoss()
+		g.Put("kept")
+		g.Run(time.Second)
+		cast := g.Cast()
+		dead, before := cast[0], []disks{cast[1].clone(), cast[2].clone()}
+		g.onMail = func(_ *node, mail any) {
+			if answer, ok := mail.(protocol.Answer); ok && answer.Ticket != 0 {
+				g.onMail = nil
+				g.after(0, dead.cutPower)
+			}
+		}
+		put := g.await(g.put(dead, "feeder/7"))
+		g.Blackout(dead)
+		for i, n := range cast[1:] {
+			n.restore(before[i])
+		}
+		g.GoOn(1, dead)
+		g.Revive()
+		g.Lost(g.Epochs()[0], put)
+		g.Exports([]*node{dead}, put)
+	})
+}
+
 func TestGoOnIsAResetIfAMajorityIsDeadOrWiped(t *testing.T) {
 	tell(t, nine, func(g *stage) {
 		g.AllowResets()
