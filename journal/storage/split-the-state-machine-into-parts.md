@@ -56,6 +56,16 @@ The machine was far too busy to time anything, so these are instructions for one
 
 So a request costs up to 0.4% more, and the last column varies by 1% from run to run. Allocations are the same. Passing records by pointer took 25 off a put.
 
+The profile that guides the compiler knows functions by name, so the split made it stale. We gave its functions their new names, and left its samples alone.
+A fresh profile, by `bench/guide` on a quiet machine, may win back the last 1%. These are all of a request's instructions, with a profile:
+
+| | before | after, with the old names | with the new |
+| --- | --- | --- | --- |
+| put | 20,900 | 21,400 | 21,000 |
+| compare-and-set | 24,300 | 25,100 | 24,500 |
+| renewal | 10,100 | 10,400 | 10,200 |
+| read | 20,300 | 20,900 | 20,500 |
+
 ## That nothing changed
 
 - A throwaway test gave both versions the same random logs, with requests of every kind, restores, epochs and salvages with trials. After each call it compared the responses,
