@@ -176,7 +176,8 @@ func (l *leadership) nameBase(env *environment, peers *peerTable, log *chainLog,
 	harmed := (env.all() | peers.standbys(env)) &^ unharmed
 	spare := spareLog(env, peers, log, state, e, harmed)
 	grace := max(stragglerGrace, ticks(spare/busyTickBytes))
-	if harmed == 0 || l.sinceSaved > grace || backlogReaches(env, state, e, max(spare/state.checkpointWeight(env), 1)) {
+	full := e.Position-e.Base.Position >= uint64(env.Log) // writes must not wait for the stragglers
+	if harmed == 0 || full || l.sinceSaved > grace || backlogReaches(env, state, e, max(spare/state.checkpointWeight(env), 1)) {
 		e.Base = saved
 	}
 }
