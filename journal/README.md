@@ -77,6 +77,7 @@ below](#terms) at hand. Then, for the main ideas in half an hour:
 | [A reset goes on from all that the disk has](protocol/a-reset-goes-on-from-all-that-the-disk-has.md) | Two resets lost writes that were whole on every disk. |
 | [An era that is ahead of the clock still moves with it](protocol/an-era-that-is-ahead-moves-with-the-clock.md) | One more than the last is a number that old disks repeat. No rule always rises, but one nearly always differs. |
 | [An epoch ends in four random digits](protocol/an-epoch-ends-in-random-digits.md) | The same disks and the same clocks gave the same epoch, and hid a loss. |
+| [The last epoch is kept beside the keys](protocol/the-last-epoch-is-kept-beside-the-keys.md) | A sealed entry cannot be invented by one file. A fixed ceiling would put every blackout ahead of the clocks. |
 | [A roll call vouches only for seals](protocol/a-roll-call-vouches-only-for-seals.md) | Catching up needs no leader, so a head is not an acknowledgement. |
 | [A second fault must not block a roll call, or hurry a reset](protocol/a-second-fault-must-not-block-a-roll-call-or-hurry-a-reset.md) | A roll call needs every replica, so one slow disk after a power cut stopped the group. |
 | [Verify the replica's own memory before any step that cannot be undone](protocol/verify-memory-before-irreversible-steps.md) | Seeds that let a minority be damaged cannot see it damage itself. A stricter test found a dozen bugs. |

@@ -1,29 +1,14 @@
 package config
 
 import (
-	"errors"
-	"io/fs"
 	"net"
 	"os"
-	"syscall"
 )
 
+// LandmarkFile returns the path of the file that has the group's last epoch, and outlives the replica's data.
+func (c *Config) LandmarkFile() string { return c.kept("epoch") }
+
 // A note is an empty file beside the keys. It says something of the group that must outlive the replica's data.
-
-func (c *Config) longRevisionsNote() string { return c.kept("long-revisions") }
-
-// NoteLongRevisions records that the group has had revisions of 16 digits, whatever ShortRevisions says.
-func (c *Config) NoteLongRevisions() error {
-	var w writer
-	w.write(c.longRevisionsNote(), nil, 0o600)
-	return w.sync()
-}
-
-// MayHaveLongRevisions reports whether the setting or the note says so, or it cannot tell.
-func (c *Config) MayHaveLongRevisions() bool {
-	_, err := os.Lstat(c.longRevisionsNote())
-	return !c.ShortRevisions || !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR)
-}
 
 // FoundedApartNote returns the path of the note that no machine had most of the founders. Such a group has never served in epoch 1.
 func (c *Config) FoundedApartNote() string { return c.kept("founded-apart") }

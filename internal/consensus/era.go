@@ -10,7 +10,7 @@ import (
 //
 // Clocks that were once fast, or a restore, can leave the last era ahead of the time. The next must be above it, but
 // if it were simply one more, disks that went back would open the same epoch again, and hide their loss. So it
-// is the time plus a round lead, and goes on moving with the clock. Where old disks round to a lower lead than
+// is the time plus a round lead, and goes on moving with the clock. Where old disks have no landmark and round to a lower lead than
 // before, their epoch is lower than the one that they forgot. No rule avoids that: see journal/impossible/stamps-rise-with-no-record-and-wrong-clocks.md.
 
 const (
@@ -61,6 +61,5 @@ func erasFrom(lowest, now uint64) eraChoice {
 }
 
 func (n *Node) eras() eraChoice {
-	env := &n.env
-	return erasFrom(lowestEra(env, &n.peers, &n.applier, n.lastBallot()), env.clock.now().Seconds())
+	return erasFrom(n.lowestEra(), n.env.clock.now().Seconds())
 }

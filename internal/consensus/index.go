@@ -9,17 +9,17 @@ import (
 
 // An epoch's index must lie above that of every earlier write, even one of which nothing is left.
 // So it is read from the era, which is a majority's reading of the clock: see package timeline.
-// Seals matter only where the index has got ahead of that.
+// Seals and the landmark matter only where the index has got ahead of that.
 
 // blindSlack is two days of writes at 50,000 a second.
 const blindSlack = 10_000_000_000
 
 // placeIndex sets the index and the horizon in an epoch's first entry.
-func placeIndex(env *environment, e *Entry, seals []*Seal) {
+func placeIndex(env *environment, e *Entry, seals []*Seal, landmark *Landmark) {
 	reset := &e.Reset
 	reset.Horizon = uint64(env.clock.horizon())
 	highest := new(Seal)
-	for _, seal := range seals {
+	for _, seal := range append(seals, &landmark.Seal) {
 		if seal.Index >= highest.Index && seal.Index < reset.Horizon && env.validSeal(seal) {
 			highest = seal
 		}
@@ -31,6 +31,9 @@ func placeIndex(env *environment, e *Entry, seals []*Seal) {
 	reset.Index = timeline.Lift(max(timeline.Of(used).At(e.Epoch), highest.Index+1), e.Epoch)
 	if reset.Lossy {
 		reset.Index += indexSlack(env, e, highest.Epoch)
+	}
+	if above := landmark.Ceiling().Index + 1; above > reset.Index && above < reset.Horizon {
+		reset.Index = timeline.Lift(above, e.Epoch)
 	}
 }
 

@@ -10,6 +10,7 @@ func (n *Node) onRecovered(found *Recovered) {
 	}
 	n.peers.clearOwnVote(env)
 	n.checkpoints.onRecovered()
+	n.landmarks.recover(env, found.Landmarks)
 	// The mark file may be lost or old while the data is not. The copy in the log then
 	// says which checkpoint the log starts from, and how much of the log was sealed.
 	if env.Signer.Owns(&found.Copy) {

@@ -60,6 +60,8 @@ func (r *rig) do(effect Effect) Event {
 	case Write:
 		r.mark = effect.Mark
 		return Written{Write: effect}
+	case Keep:
+		return Kept{Ceiling: effect.Landmark.Ceiling()}
 	case RetainCheckpoints:
 		return CheckpointReport{Order: effect.Order, Held: effect.Keep}
 	case Load:

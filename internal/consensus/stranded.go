@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/base/timeline"
 	. "github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
 
@@ -44,8 +45,9 @@ func (n *Node) foothold() (best Checkpoint, reach Point, found bool) {
 	if offer, found := n.bestOffer(); found {
 		states = append(states, offer)
 	}
-	if len(states) == 0 || n.log.lastKept(&n.env, n.confirmer.knownSeals(&n.env, &n.peers, &n.mark)) != nil {
-		return best, reach, false
+	if len(states) > 0 && n.lastKept() != nil {
+		since := timeline.Era(n.lastSealedLineage().Epoch)
+		states = slices.DeleteFunc(states, func(s AppliedState) bool { return s.Ballot.Era < since })
 	}
 	for _, state := range states {
 		c, end := state.Checkpoint(), state.Point

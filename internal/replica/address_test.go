@@ -17,6 +17,7 @@ func TestEveryEffectHasAnAddress(t *testing.T) {
 		LogWriter:    {protocol.Recover{}, protocol.Write{}, protocol.ReadRecords{}, protocol.Check{}},
 		StateMachine: {protocol.Load{}, protocol.Apply{}, protocol.Settle{}, protocol.Read{}, protocol.Save{}, protocol.Compare{}},
 		Checkpointer: {protocol.RetainCheckpoints{}, protocol.FindCheckpoint{}, protocol.OpenCheckpoints{}},
+		Keeper:       {protocol.Keep{}},
 		Network:      {protocol.Send{}},
 		Frontend:     {protocol.Answer{}, protocol.Failure{}, protocol.Notice{}},
 	} {

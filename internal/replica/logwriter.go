@@ -91,6 +91,7 @@ func (s *logWriter) handle(mail any, post func(any)) {
 		var found protocol.Recovered
 		if found, err = s.open(); err == nil && recovering {
 			s.pause, found.FirstStart = recoverPause, s.config.FirstStart != nil && s.config.FirstStart()
+			found.Landmarks = readLandmarks(s.config)
 			post(found)
 		}
 	}

@@ -58,7 +58,6 @@ func (s *server) runFrontend(ctx context.Context) {
 		for _, item := range in.mail {
 			switch item := item.(type) {
 			case protocol.Answer:
-				s.noteIndex(item.Seal.Index)
 				s.batcher.Answer(&item)
 			case protocol.Failure:
 				s.batcher.Fail(item)

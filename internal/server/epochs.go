@@ -5,15 +5,16 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/timeline"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
+	"github.com/keelhaul/keelhaul/internal/replica"
 )
 
 // epochKinds is what the group's records say of one epoch. It is only for display.
@@ -52,7 +53,6 @@ func (s *server) followEpochs(ctx context.Context) {
 			return
 		case <-ticks:
 		}
-		s.noteIndex(s.View().Confirmed.Index)
 		epoch := s.View().Confirmed.Epoch
 		if epoch == 1 {
 			logged = 1
@@ -95,24 +95,34 @@ func (s *server) epochs(ctx context.Context) ([]*pb.Epoch, error) {
 }
 
 // notes is what the server knows of the notes beside its keys.
-type notes struct {
-	foundedApart  bool
-	longRevisions sync.Once
-}
+type notes struct{ foundedApart bool }
 
-// noteIndex takes a sealed index before this replica's clients see it. A restore or an import can bring 16 digits into
-// a group with short_revisions, and they must not fall if all its data is lost.
-func (s *server) noteIndex(index uint64) {
-	const highest = 1 << 53 // beyond that is no revision, but the sign of a state that needs a reset
-	if index < timeline.Short || index > highest || !s.config.ShortRevisions {
-		return
-	}
-	s.notes.longRevisions.Do(func() {
-		if err := s.config.NoteLongRevisions(); err != nil {
-			s.metrics.troubles.Inc()
-			s.events.emit(time.Now(), kindTrouble, "", "error", "remove short_revisions, since revisions have 16 digits, and that cannot be noted: "+err.Error())
+// keepLandmarks stores the latest landmark that the node has asked for. The node asks again every few
+// seconds, so a failure is logged only once for each epoch. It is no error of the data's disk.
+func (s *server) keepLandmarks(ctx context.Context) {
+	var failedIn uint64
+	for box := s.mailboxes[replica.Keeper]; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-box.wakeup:
 		}
-	})
+		all := box.take(nil)
+		if len(all) == 0 {
+			continue
+		}
+		latest, _ := all[len(all)-1].(protocol.Keep)
+		s.replica.Keep(latest, func(mail any) {
+			trouble, failed := mail.(replica.Trouble)
+			if epoch := latest.Landmark.Seal.Epoch; !failed {
+				s.Post(mail)
+			} else if epoch != failedIn {
+				failedIn = epoch
+				s.metrics.troubles.Inc()
+				s.events.emit(time.Now(), kindTrouble, "", "error", trouble.Err.Error())
+			}
+		})
+	}
 }
 
 // onLostRevision is told of the only sign that a replica gets that a roll call went on from a majority of old disks.

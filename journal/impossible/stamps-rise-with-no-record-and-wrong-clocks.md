@@ -1,6 +1,7 @@
 # Stamps cannot rise above one that no disk records and no clock has reached
 
 A group with every seat present must serve within 30 s, unaided. All that it has is its disks, its clocks and chance.
+The disks here include the directory beside the keys. While that is left, [a landmark](../protocol/the-last-epoch-is-kept-beside-the-keys.md) tells the runs apart.
 
 ## The stamp can fall
 
@@ -26,5 +27,4 @@ That chance is 1 in 10,000, which is a choice: more random digits would take the
 Old disks may show that their own last era is over 10 s ahead of right clocks. Waiting for the clocks would then mend it, but only a lead of under 30 s could be waited out in time.
 We wait for 10 s, so leads between the two are left by choice. [Longer ones are rounded](../protocol/an-era-that-is-ahead-moves-with-the-clock.md), which helps for some hours.
 
-The expected failures are `TestKnownBugEpochFallsIfEveryCounterIsGoneAndClocksAreBehind`, `TestKnownBugEpochThatIsAheadOfTheClocksCanFallOnOldDisks`,
-`TestKnownBugTheSameDisksClocksAndDrawOpenTheSameEpoch` and `TestKnownBugALongIndexFallsOnDisksFromBeforeIt`.
+The expected failures are `TestKnownBugEpochFallsIfEveryCounterIsGoneAndClocksAreBehind` and `TestKnownBugTheSameDisksClocksAndDrawOpenTheSameEpoch`.

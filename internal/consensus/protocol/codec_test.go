@@ -21,7 +21,7 @@ var testSecret = []byte("test")
 func encodable() []Message {
 	return []Message{
 		new(Heartbeat), new(Batch), new(Entry), new(Fetch), new(Fetched), new(Record), new(Mark), new(Seal),
-		new(FetchPart), new(FetchedPart),
+		new(FetchPart), new(FetchedPart), new(Landmark),
 	}
 }
 
@@ -108,7 +108,7 @@ func idleHeartbeat(era, epoch, index uint64, incarnation Incarnation) *Heartbeat
 		Vote:          Vote{Incarnation: incarnation, Promise: point.Ballot, Head: point},
 		Confirmations: []Confirmation{{AppliedState: state}},
 		Status: &Status{
-			StatusSummary: StatusSummary{Incarnation: incarnation, Promised: point.Ballot},
+			StatusSummary: StatusSummary{Incarnation: incarnation, Promised: point.Ballot, Kept: Ceiling{epoch, index}},
 			Promise:       tip.Certificate, Head: point, Tip: *tip, Best: *tip, Reach: point, Seal: Seal{AppliedState: state},
 		},
 	}
@@ -145,7 +145,7 @@ func TestDecodeTakesOnlyWholeValuesOfItsKind(t *testing.T) {
 				t.Errorf("decoding a %T as a %T: %v", sent, other, err)
 			}
 		}
-		if _, err := DecodeMessage(encoded); (err == nil) != (sent.kind() <= kindFetched || sent.kind() >= kindFetchPart) {
+		if _, err := DecodeMessage(encoded); (err == nil) != (sent.kind() <= kindFetched || sent.kind() == kindFetchPart || sent.kind() == kindFetchedPart) {
 			t.Errorf("decoding a %T as a message: %v", sent, err)
 		}
 	}

@@ -105,6 +105,8 @@ type (
 		Behind Mark
 		// FirstStart is set if something that is not on the disk proves that this seat has never run.
 		FirstStart bool
+		// Landmarks are those that lie beside the keys.
+		Landmarks []Landmark
 	}
 
 	// Write asks for three things, in this order: sync the records, sync the mark, and then delete

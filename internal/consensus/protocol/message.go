@@ -84,6 +84,8 @@ type Status struct {
 	// Seal is the seal in the sender's mark. Ahead is a later seal that the sender cannot check
 	// against its log yet.
 	Seal, Ahead Seal
+	// Landmark is the sender's, while an epoch may be about to open. Otherwise it is zero.
+	Landmark Landmark
 	// Holding is the sender's signature on the checkpoint in Saved.
 	Holding Signature
 	// Stalled is set while the sender's disk completes no writes.
@@ -142,6 +144,8 @@ type StatusSummary struct {
 	// that backup, or zero.
 	Restoring   bool
 	BackupEpoch uint64
+	// Kept is the ceiling of the last landmark that the sender has stored, or failed to.
+	Kept Ceiling
 }
 
 // Blank reports whether the replica has lost its mark or is a stranger, and has not been admitted since.

@@ -66,6 +66,7 @@ var mishaps = []fault{
 		n.runDir.SetCapacity(1)
 		s.later(func() { n.runDir.SetCapacity(0) })
 	}},
+	{"has trouble beside its keys", func(s *storm, n *node) { pick(s.Group, keysFaults...)(s, n) }},
 	{"has a slow disk", func(s *storm, n *node) {
 		n.diskDelay = s.between(10*time.Millisecond, 800*time.Millisecond)
 		s.later(func() { n.diskDelay = time.Millisecond })
@@ -211,6 +212,12 @@ var forgeries = []fault{
 		for _, n := range s.some(1 + s.random.IntN(len(s.nodes))) {
 			s.rewriteHistory(n, shift)
 		}
+	}},
+	{"gets a landmark from nowhere", func(s *storm, n *node) { s.forgeLandmark(n, s.anyShift()) }},
+	{"gets the landmark of another history", func(s *storm, n *node) {
+		n.keys.Restore(s.twin().nodes[n.seat].keys.Clone())
+		n.kill()
+		s.later(n.restart)
 	}},
 	{"gets certified nonsense in memory", func(s *storm, n *node) { s.forgeMemory(n) }},
 	{"is shown a seal whose index is about to overflow", func(s *storm, n *node) {

@@ -51,6 +51,12 @@ func (g *stage) OldDisks() (goBack func()) {
 	}
 }
 
+// OldMachines is OldDisks for the keys' directories too, so that only the clocks are left.
+func (g *stage) OldMachines() (goBack func()) {
+	oldDisks := g.OldDisks()
+	return func() { g.LoseLandmarks(g.nodes...); oldDisks() }
+}
+
 func TestIndexRisesAndKeepsTo14Digits(t *testing.T) {
 	variants(t, Options{Replicas: 5}, map[string]func(*stage){
 		"today":                func(*stage) {},
@@ -61,10 +67,10 @@ func TestIndexRisesAndKeepsTo14Digits(t *testing.T) {
 		g.AllowUntracedLoss()
 		g.Put("feeder/7")
 		shift(g)
-		goBack := g.OldDisks()
+		goBack := g.OldMachines()
 		for _, fault := range []func(){
 			func() { reboot(g.nodes...) }, func() { reboot(g.nodes...) }, goBack, goBack,
-			func() { g.Wipe(g.some(3)...) }, func() { g.Wipe(g.nodes...) },
+			func() { g.Wipe(g.some(3)...) }, func() { g.WipeMachines(g.nodes...) },
 		} {
 			index := g.Rises(fault)
 			g.Demand(index < timeline.Short, "the index is %d", index)
@@ -88,7 +94,7 @@ func TestIndexThatIsAheadRisesNoFasterThanTheLine(t *testing.T) {
 		g.Put("feeder/7")
 		began := g.now
 		first := g.RestoreAt(timeline.Short / 2)
-		goBack, last := g.OldDisks(), first
+		goBack, last := g.OldMachines(), first
 		for i := range 30 {
 			fault := func() { reboot(g.nodes...) }
 			if i%10 == 9 {
@@ -108,12 +114,12 @@ func TestIndexOf16DigitsGoesOnRising(t *testing.T) {
 		g.Put("feeder/7")
 		index := g.RestoreAt(uint64(protocol.Built))
 		g.Demand(index > timeline.Era(g.clients.newest.epoch)*uint64(protocol.Second), "%d may be an index that the backup's group went on to give", index)
-		goBack := g.OldDisks()
+		goBack := g.OldMachines()
 		for _, fault := range []func(){func() { reboot(g.nodes...) }, goBack, goBack, func() { g.Wipe(g.some(2)...) }} {
 			g.Rises(fault)
 		}
 		g.reconfigure(func(n *node) { n.config.LongIndexes = true })
-		g.Rises(func() { g.Wipe(g.nodes...) })
+		g.Rises(func() { g.WipeMachines(g.nodes...) })
 	})
 }
 
@@ -138,7 +144,7 @@ func TestIndexRisesAfterABurstThatIsFasterThanTheLine(t *testing.T) {
 		n := g.nodes[0]
 		g.AllowUntracedLoss()
 		g.Limit(func(l *protocol.Limits) { *l = protocol.DefaultLimits })
-		goBack := g.OldDisks()
+		goBack := g.OldMachines()
 		opened := g.Rises(func() { reboot(n) })
 		put := pb.WrapRequest(&pb.Request{Op: &pb.Request_Put{Put: &pb.PutRequest{Key: []byte("burst")}}})
 		data, seen := bytes.Repeat(kvapi.AppendRequest(nil, put), puts), opened
@@ -158,22 +164,13 @@ func TestIndexRisesAfterABurstThatIsFasterThanTheLine(t *testing.T) {
 	})
 }
 
-// The disks hold the same bytes as those of a group that has never had a long index, and must keep to short ones.
-func TestKnownBugALongIndexFallsOnDisksFromBeforeIt(t *testing.T) {
+func TestALongIndexRisesOnDisksFromBeforeIt(t *testing.T) {
 	tell(t, Options{Replicas: 3}, func(g *stage) {
 		g.AllowUntracedLoss()
-		g.reconfigure(func(n *node) { n.config.LongIndexes = true })
-		g.ConvergesWithin(3 * time.Second)
 		g.Put("feeder/7")
-		g.Run(200 * time.Millisecond)
 		goBack := g.OldDisks()
-		long := g.RestoreAt(uint64(protocol.Built))
-		g.clients, g.checker.judgeFrom = clients{}, never
-		goBack()
-		g.Run(protocol.TickInterval)
-		g.ConvergesWithin(bound)
-		index := g.Put("feeder/7").stamp.index
-		g.Should(index > long, "index %d follows %d", index, long)
-		g.clients = clients{}
+		g.RestoreAt(uint64(protocol.Built))
+		g.Rises(goBack)
+		g.Rises(func() { g.Wipe(g.nodes...) })
 	})
 }

@@ -64,16 +64,22 @@ func TestKnownBugAResetGoesOnFromASurvivorThatIsBehind(t *testing.T) {
 	})
 }
 
-// The survivor holds the same bytes as if the first epoch had never opened, and may have the last copy of a write.
-func TestKnownBugAWriteThatWasGivenUpComesBackIfItsEpochIsWipedToo(t *testing.T) {
-	tell(t, Options{Replicas: 3}, func(g *stage) {
+// The holder has the same bytes as if the first epoch had never opened, and may have the last copy of a write.
+func TestKnownBugAWriteThatWasGivenUpComesBackIfNoLandmarkSaysSo(t *testing.T) {
+	variants(t, Options{Replicas: 3}, map[string]func(*stage, ...*node){
+		"the landmarks are lost": (*stage).WipeMachines,
+		"a later reset has replaced them": func(g *stage, nodes ...*node) {
+			g.WipeAndGoOn(nodes[0])
+			g.Wipe(nodes...)
+		},
+	}, func(g *stage, forget func(*stage, ...*node)) {
 		put, cast := g.Put("feeder/7"), g.Cast()
 		g.ConvergesWithin(time.Second)
 		g.AllowResets()
 		g.CutOff(cast[2])
 		g.WipeAndGoOn(cast[:2]...)
 		g.Lost(g.ResetOnce(), put)
-		g.Wipe(cast[:2]...)
+		forget(g, cast[:2]...)
 		g.Heal()
 		g.ConvergesWithin(bound)
 		g.Should(!g.Has(put), "it was given up, and is back: %v", put)

@@ -94,7 +94,7 @@ func TestKnownBugEpochFallsIfEveryCounterIsGoneAndClocksAreBehind(t *testing.T) 
 		for _, n := range g.nodes[:2] {
 			n.clockOffset -= 24 * 3600 * protocol.Second
 		}
-		g.Wipe(g.nodes...)
+		g.WipeMachines(g.nodes...)
 		g.ConvergesWithin(bound)
 		after := g.Put("feeder/7").stamp
 		g.Should(after.epoch > before.epoch, "stamps went from %v to %v", before, after)

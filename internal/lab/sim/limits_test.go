@@ -300,7 +300,7 @@ func TestWithEveryCounterGoneEpochsRestOnMostClocks(t *testing.T) {
 		for _, n := range g.some(slow) {
 			n.clockOffset -= protocol.Time(24 * time.Hour / time.Microsecond)
 		}
-		g.Wipe(g.nodes...)
+		g.WipeMachines(g.nodes...)
 		g.ConvergesWithin(bound)
 		after := g.Put("feeder/7").stamp
 		rose := after.epoch > before.epoch && after.index > before.index

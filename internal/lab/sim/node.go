@@ -31,8 +31,9 @@ var (
 )
 
 const (
-	markName    = "mark"
-	mailboxSize = 2048
+	markName     = "mark"
+	landmarkName = "epoch"
+	mailboxSize  = 2048
 	// dawn is the wall-clock time at which every run begins.
 	dawn = protocol.Built + 1e12
 )
@@ -86,6 +87,8 @@ type process struct {
 	replica   *replica.Replica
 	mailboxes [replica.Actors][]any
 	pacing
+	// unkept is the landmark that waits for the keys' disk.
+	unkept *protocol.Keep
 }
 
 // node is one machine.
@@ -99,6 +102,10 @@ type node struct {
 	tenure   manifest.Tenure
 	signer   *protocol.Signer
 	pledge   []byte
+	// keys has the landmark. It outlives whatever is done to the other disks.
+	keys *disk.Memory
+	// keysDelay is added to diskDelay for it.
+	keysDelay time.Duration
 	// runDir outlives the process, but not a boot.
 	runDir *disk.Memory
 	// diskReads counts the turns of the actors that use the disk.
@@ -135,12 +142,13 @@ type node struct {
 }
 
 func newNode(g *Group, seat protocol.Seat, seats int) *node {
-	n := &node{group: g, seat: seat, disks: emptyDisks(), runDir: disk.NewMemory(0), diskDelay: time.Millisecond}
+	n := &node{group: g, seat: seat, disks: emptyDisks(), keys: disk.NewMemory(0), runDir: disk.NewMemory(0), diskDelay: time.Millisecond}
 	n.tickInterval = g.between(protocol.TickInterval*98/100, protocol.TickInterval*102/100)
 	n.clockOffset = protocol.Time(g.random.IntN(100_000))
 	n.config = &replica.Config{
 		Secret: secret, HashKey: checksum.NewKey([32]byte{1}), Binding: [16]byte{byte(seat)}, Seats: seats, Seat: seat,
 		Log: n.log, Checkpoints: n.checkpoints, Marks: n.marks, MarkName: markName, Superseded: disk.NewMemory(0),
+		Keys: n.keys, LandmarkName: landmarkName,
 		Random: g.random.Uint64, GiveUpAfter: g.giveUpAfter, OldDisks: protocol.DefaultOldDisks(seats),
 		DiskReads: func() uint64 { return n.diskReads },
 		Consensus: limits, KV: kv.Limits{HistoryBytes: 2 << 10}, Store: merkle.Options{ChunkSize: 256},
@@ -201,7 +209,7 @@ func (n *node) cutPower() {
 // cutDiskPower ends the process, and loses any part of what was not synced.
 func (n *node) cutDiskPower() {
 	n.kill()
-	for _, d := range n.all() {
+	for _, d := range append(n.all(), n.keys) {
 		d.CutPowerAt(0)
 		d.Crash(n.group.random)
 	}
@@ -249,6 +257,8 @@ func (n *node) post(mail any) {
 		g.send(n, mail)
 	case replica.Frontend:
 		g.onFrontend(n, mail)
+	case replica.Keeper:
+		n.keep(mail.(protocol.Keep))
 	default:
 		n.deliver(address, mail)
 	}
