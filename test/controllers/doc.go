@@ -16,7 +16,7 @@
 //	sequence                  the producer's latest
 //	stamp                     EPOCH INDEX
 //	lease TTL                 ok          ! lost
-//	lock NAME TTL wait|try    TOKEN       ! lost
+//	lock NAME TTL wait|try|MS TOKEN       ! lost
 //	remaining                 the milliseconds of the latest lease or lock
 //	release                   ok
 //	watch PREFIX              ok          ! snapshot KEY=VALUE..., ! change KEY=VALUE... DELETED..., ! refused

@@ -131,7 +131,7 @@ kh_status kh_lock(kh_client *client, const char *name, int ttl_seconds, int64_t 
     for (int64_t began = khi_now(); status == KH_OK && !lease->fence;) {
         int64_t left = khi_max(khi_max(wait_ms, 0) - (khi_now() - began), 0);
         status = contend(lease, name, khi_min(left, LOCK_POLL_MS));
-        if (status == KH_OK && !lease->fence && left <= LOCK_POLL_MS)
+        if (status == KH_OK && !lease->fence && khi_now() - began >= wait_ms)
             status = khi_fail(&client->last, KH_REFUSED, "locked", "locked: the lock is held by another");
     }
     if (status != KH_OK)

@@ -116,7 +116,8 @@ static kh_status run(FILE *out, char **word) {
             kh_on_lost(held, on_lost, stdout);
         fputs("ok", out);
     } else if (is(word[0], "lock")) {
-        if ((status = kh_lock(kh, word[1], atoi(word[2]), is(word[3], "wait") ? KH_FOREVER : 0, &held)) == KH_OK) {
+        int64_t wait_ms = is(word[3], "wait") ? KH_FOREVER : atoi(word[3]);
+        if ((status = kh_lock(kh, word[1], atoi(word[2]), wait_ms, &held)) == KH_OK) {
             kh_on_lost(held, on_lost, stdout);
             fprintf(out, "%" PRIu64, kh_lock_token(held));
         }

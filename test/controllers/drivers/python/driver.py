@@ -80,7 +80,7 @@ class Driver:
             case ["lease", ttl]:
                 self.held = kh.lease(int(ttl), on_lost=lambda: say("! lost"))
             case ["lock", name, ttl, how]:
-                wait = math.inf if how == "wait" else 0
+                wait = math.inf if how == "wait" else 0 if how == "try" else int(how) / 1000
                 self.held = kh.lock(name, int(ttl), wait=wait, on_lost=lambda: say("! lost"))
                 return self.held.token
             case ["remaining"]:
