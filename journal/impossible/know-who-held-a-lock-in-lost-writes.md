@@ -27,5 +27,11 @@ In the fourth A wins, and B's call is not answered. That is safe unless B works 
 **Wrong guesses.** That a holder cannot both keep its place and get a higher token, and that waiters cannot be told from holders. [Both can be done](../bugs/stale-keys-had-three-rules.md).
 
 **Since then.** [No call wins by a stale key](../clients/no-call-wins-by-a-stale-key.md). In the last two rows every caller is now refused once, so they give no second holder.
+Three cases are left by that rule:
 
-The expected failures are `TestKnownBugALockDoesNotWaitOutTheLongerTTLOfAForgottenHolder` and `TestKnownBugAStockHolderWhoseLeaseOutlivesItsKeyIsNotTold`.
+- A silent stale key may be a holder's, or one whose Unlock was lost. To delete it gives two holders in the first run, so it blocks the lock in the second.
+- For the same reason observers name it. If they named no stale key, the leader of a harmless blackout would go unnamed until it resigned.
+- A holder's call after a lost refusal is the same as a waiter's after one that arrived. To refuse every call would stop clientv3's Campaign for good, since it keeps both its key and its lease on an error.
+
+The expected failures are `TestKnownBugALockDoesNotWaitOutTheLongerTTLOfAForgottenHolder`, `TestKnownBugAStockHolderWhoseLeaseOutlivesItsKeyIsNotTold`,
+`TestKnownBugAKeyThatCameBackBlocksItsLockWhileItsLeaseLasts`, `TestKnownBugAKeyThatCameBackIsNamedBesideTheLeader` and `TestKnownBugAHolderThatMissesItsRefusalLosesTheLockUnawares`.

@@ -11,24 +11,12 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
-	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 )
 
 // The epoch ends the waiter's watch with an error, and the client then waits for ever to cancel that watch.
 func TestKnownBugAnElectionOfNodeHangsAfterANewEpoch(t *testing.T) {
-	g, err := cluster.Start(cluster.Options{Binary: keelhaul, Replicas: 1, Parent: t.TempDir(), Logs: t.ArtifactDir()})
-	check(t, err)
-	t.Cleanup(g.Close)
-	awaitServing(t, g)
+	g, operate := startLoneReplica(t)
 	endpoint, backup := g.Endpoints()[0], filepath.Join(t.TempDir(), "backup")
-	// operate bears a machine that freezes, since every step here can be repeated.
-	operate := func(args ...string) (output string) {
-		await(t, "keelhaul "+args[0], func() bool {
-			output, err = try(t, keelhaul, append(args, "--endpoints", endpoint)...)
-			return err == nil
-		})
-		return output
-	}
 	operate("put", "election/primary/leader", "its key")
 	waiter := start(t, exec.Command("node", "node/candidate.mjs", endpoint))
 	waits := func() bool { return waiter.running() && !strings.Contains(waiter.said(), "campaign:") }

@@ -119,3 +119,48 @@ func TestKnownBugAStockObserverSeesACandidateThatJoinsJustAsAnEpochOpens(t *test
 		knownbug.Shows(s, wrong)
 	})
 }
+
+// The epoch may have lost the deletions of the first two keys. The third then leads.
+func TestKnownBugAKeyThatCameBackIsNamedBesideTheLeader(t *testing.T) {
+	play(t, func(s *scene) {
+		key, returned := s.hold(1), s.briefLease()
+		must(s.Txn(s.Context(), recipe(returned, true)))
+		must(s.Txn(s.Context(), recipe(s.briefLease(), true)))
+		s.group.NewEpoch(true)
+		s.unlockKey(key)
+		var wrong error
+		if s.askLeader()[0].Lease == returned {
+			wrong = errors.New("a key that has not won is named")
+		}
+		knownbug.Shows(s, wrong)
+	})
+}
+
+func TestKnownBugAHolderThatMissesItsRefusalLosesTheLockUnawares(t *testing.T) {
+	play(t, func(s *scene) {
+		lease := s.briefLease()
+		s.enterLock(lease)
+		s.group.RollCall(0)
+		rival := s.enterLock(s.briefLease())
+		time.Sleep(2 * briefTTL)
+		s.refuses(s.enterLock, lease) // which is lost on its way
+		var wrong error
+		if again := s.enterLock(lease); rival.holds() && !again.done.Load() {
+			wrong = errors.New("another has the lock, and the holder's call only waits")
+		}
+		knownbug.Shows(s, wrong)
+	})
+}
+
+func TestKnownBugAKeyThatCameBackBlocksItsLockWhileItsLeaseLasts(t *testing.T) {
+	play(t, func(s *scene) {
+		s.enterByMutex(s.briefLease())
+		s.group.NewEpoch(true) // which loses its Unlock
+		next := s.enterLock(s.briefLease())
+		var wrong error
+		if time.Sleep(10 * briefTTL); !next.done.Load() {
+			wrong = errors.New("nobody holds the lock, and the next still waits")
+		}
+		knownbug.Shows(s, wrong)
+	})
+}

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/keelhaul/keelhaul/internal/frontend/etcdapi/queuepb"
+	"github.com/keelhaul/keelhaul/internal/frontend/queue"
 )
 
 // These tests are of who counts as an election's leader after a loss.
@@ -47,6 +48,29 @@ func TestNoStaleKeyIsNamedDuringTheGraceIfItWasRefusedOrHasMovedUp(t *testing.T)
 				s.Errorf("for a key %s, Leader gives %v, %v", key, named, err)
 			}
 			s.release(leader)
+		}
+	})
+}
+
+func TestARefusedKeyIsNotNamedAfterTheGraceEither(t *testing.T) {
+	playEntrances(t, func(s *scene, enter func(int64) *contender, lose func()) {
+		refused, next := s.briefLease(), s.briefLease()
+		enter(refused)
+		lose()
+		s.refuses(enter, refused)
+		observer := s.watchElection()
+		s.enter(next)
+		time.Sleep(2 * briefTTL)
+		if named, err := s.leader(s.Context(), &queuepb.LeaderRequest{Name: []byte("x")}); err != errNoLeader || observer.hears() != nil {
+			s.Errorf("an observer names it, or Leader gives %v, %v", named, err)
+		}
+		time.AfterFunc(time.Second, func() { must(s.unlock(s.Context(), &queuepb.UnlockRequest{Key: queue.Stem([]byte("x"), refused)})) })
+		if named := s.askLeader(); named[0].Lease != next {
+			s.Error("a read names", named)
+		}
+		time.Sleep(time.Second)
+		if err := observer.hears(fmt.Sprintf("x/%x=", next)); err != nil {
+			s.Error(err)
 		}
 	})
 }

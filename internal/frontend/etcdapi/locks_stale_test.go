@@ -179,18 +179,6 @@ func TestAHolderThatCallsAgainBehindAKeyThatCameBackIsRefusedAndSoIsThatKey(t *t
 	})
 }
 
-// Node's election names its key in decimal, and takes a new lease for each campaign.
-func TestACandidateOfNodeDoesNotWinByAStaleKey(t *testing.T) {
-	play(t, func(s *scene) {
-		own := must(s.Put(s.Context(), &pb.PutRequest{Key: []byte("x/31"), Lease: must(s.LeaseGrant(s.Context(), &pb.LeaseGrantRequest{ID: 31, TTL: 60})).ID}))
-		must(0, s.awaitOlder(s.Context(), own.Header.Revision))
-		s.group.RollCall(0)
-		if err := s.awaitOlder(s.Context(), own.Header.Revision); err != errStale {
-			s.Error("its read got", err)
-		}
-	})
-}
-
 func session(t *testing.T, client *clientv3.Client) *concurrency.Session {
 	s := must(concurrency.NewSession(client))
 	t.Cleanup(s.Orphan)

@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
@@ -24,18 +22,17 @@ func MayAwait(r *v1.RangeRequest) bool {
 	if r.GetMaxCreateRevision() <= 0 {
 		return false
 	}
-	name, ok := bytes.CutSuffix(r.Key, []byte{'/'})
-	form := ahead(name, r.MaxCreateRevision+1)
-	form.MayEndEarly = r.MayEndEarly
-	return ok && proto.Equal(r, form)
+	name, ok := nameIn(r)
+	return ok && hasForm(r, ahead(name, r.MaxCreateRevision+1))
 }
 
 // AwaitByRecipe runs such a read, and returns its response. If that makes a new holder, it waits out a loss first.
 func (q Queues) AwaitByRecipe(ctx context.Context, r *v1.RangeRequest) (*v1.Response, error) {
 	access.MayLast(ctx)
-	p := &Place{Claim: Claim{Name: r.Key[:len(r.Key)-1]}, revision: r.MaxCreateRevision + 1}
+	name, _ := nameIn(r)
+	p := &Place{Claim: Claim{Name: name}, revision: r.MaxCreateRevision + 1}
 	for p.checksum = p.sum(); ; {
-		switch response, err := q.tryAwait(ctx, p); {
+		switch response, err := q.tryAwait(ctx, r, p); {
 		case !p.sound():
 			return nil, errDamaged
 		case errors.Is(err, backend.ErrUnknown): // a note changes nothing that a client sees
@@ -46,11 +43,11 @@ func (q Queues) AwaitByRecipe(ctx context.Context, r *v1.RangeRequest) (*v1.Resp
 	}
 }
 
-func (q Queues) tryAwait(ctx context.Context, p *Place) (*v1.Response, error) {
+func (q Queues) tryAwait(ctx context.Context, r *v1.RangeRequest, p *Place) (*v1.Response, error) {
 	response, err := q.txn(ctx, func() *v1.TxnRequest {
 		own := Front(p.Name)
 		own.MinCreateRevision, own.MaxCreateRevision, own.QueuedAt = p.revision, p.revision, true
-		return &v1.TxnRequest{Success: []*v1.Op{{Op: &v1.Op_Range{Range: ahead(p.Name, p.revision)}}, {Op: &v1.Op_Range{Range: own}}}}
+		return &v1.TxnRequest{Success: []*v1.Op{{Op: &v1.Op_Range{Range: r}}, {Op: &v1.Op_Range{Range: own}}}}
 	})
 	if err != nil {
 		return nil, err
@@ -65,7 +62,7 @@ func (q Queues) tryAwait(ctx context.Context, p *Place) (*v1.Response, error) {
 		} else if len(found) > 0 && !mayBePlace(p.Name, found[0]) {
 			return response, nil
 		}
-		if lost, err := q.mayHaveLost(ctx, p, response.Header.Epoch, waits); err != nil || lost {
+		if lost, err := q.mayHaveLost(ctx, r, p, response.Header.Epoch, waits); err != nil || lost {
 			return nil, cmp.Or(err, ErrStale)
 		}
 		return response, nil
@@ -94,7 +91,7 @@ func (q Queues) tryAwait(ctx context.Context, p *Place) (*v1.Response, error) {
 
 // mayHaveLost reports whether a loss may be why no key has a place's revision. A roll call can have lost only one in its gap.
 // But the key may have gone to the back since, so it never wins in a queue that is in use.
-func (q Queues) mayHaveLost(ctx context.Context, p *Place, epoch uint64, waits bool) (bool, error) {
+func (q Queues) mayHaveLost(ctx context.Context, r *v1.RangeRequest, p *Place, epoch uint64, waits bool) (bool, error) {
 	if epoch == 1 {
 		return false, nil
 	}
@@ -106,14 +103,18 @@ func (q Queues) mayHaveLost(ctx context.Context, p *Place, epoch uint64, waits b
 	lost := slices.ContainsFunc(response.GetEpochs().Epochs, func(e *v1.Epoch) bool {
 		return revision <= e.Index && (!e.RollCall || revision > e.PreviousIndex)
 	})
-	front, err := q.read(ctx, func() *v1.RangeRequest { return Front(p.Name) })
+	front, err := q.read(ctx, func() *v1.RangeRequest {
+		front := Front(p.Name)
+		front.Key = r.Key
+		return front
+	})
 	if front == nil {
 		return lost, err
 	}
 	return mayBePlace(p.Name, front) && (lost || !waits), nil
 }
 
-// mayBePlace reports whether a key is named after its lease. Node's election writes that in decimal.
+// mayBePlace reports whether a key is named after its lease.
 func mayBePlace(name []byte, kv *v1.KeyValue) bool {
-	return bytes.HasPrefix(kv.Key, Stem(name, kv.Lease)) || bytes.Equal(kv.Key, fmt.Appendf(nil, "%s/%d", name, kv.Lease))
+	return bytes.HasPrefix(kv.Key, Stem(name, kv.Lease)) || bytes.Equal(kv.Key, decimalStem(name, kv.Lease))
 }

@@ -40,6 +40,9 @@ func isHold(text []byte) bool {
 // Stem is what the keys of a lease in a queue begin with.
 func Stem(name []byte, lease int64) []byte { return fmt.Appendf(nil, "%s/%x", name, lease) }
 
+// decimalStem is the key of a candidate of Node's etcd3. Such a key bears no note, and each campaign takes a new lease.
+func decimalStem(name []byte, lease int64) []byte { return fmt.Appendf(nil, "%s/%d", name, lease) }
+
 func newNonce() []byte { return fmt.Appendf(nil, "-%016x", rand.Uint64()) }
 
 // around spans a stem with any nonce or none, and no longer lease's key. It may take in keys that are

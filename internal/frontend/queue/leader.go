@@ -5,28 +5,23 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 )
 
 // A key can be at the head of its queue while its client waits out a loss. It is then no leader, since a forgotten one may be at work.
+// Nor is a key whose client has been refused, however long it stays.
 
 // MayAskLeader reports whether a read has the form of that by which clientv3's election finds its leader.
 func MayAskLeader(r *v1.RangeRequest) bool {
-	name, ok := bytes.CutSuffix(r.GetKey(), []byte{'/'})
-	if !ok || r.SortTarget != v1.SortTarget_SORT_TARGET_CREATE {
-		return false
-	}
-	form := Front(name)
-	form.MayEndEarly = r.MayEndEarly
-	return proto.Equal(r, form)
+	name, ok := nameIn(r)
+	return ok && r.SortTarget == v1.SortTarget_SORT_TARGET_CREATE && hasForm(r, Front(name))
 }
 
 // AwaitLeader runs such a read, once the key that it finds is not waiting out a loss.
 func (q Queues) AwaitLeader(ctx context.Context, r *v1.RangeRequest, mayBePlain bool) (*v1.Response, error) {
-	p := &Place{Claim: Claim{Name: r.Key[:len(r.Key)-1]}}
+	name, _ := nameIn(r)
+	p := &Place{Claim: Claim{Name: name}}
 	for p.checksum = p.sum(); ; {
 		response, err := q.do(ctx, func() *v1.Request { return &v1.Request{Op: &v1.Request_Range{Range: r}} })
 		if err != nil {
@@ -62,11 +57,19 @@ func (q Queues) UntilLeads(ctx context.Context, name []byte, front *v1.Response,
 		return 0, err
 	}
 	noted, err := q.read(ctx, func() *v1.RangeRequest { return withNote(found[0].Key) })
-	left := epochs.GetEpochs().GraceLeft(time.Duration(noted.GetLeaseTtl()) * time.Second)
-	if err != nil || left == 0 || mayBePlain && noted.GetQueuedAt() == 0 {
+	switch {
+	case err != nil:
 		return 0, err
+	case noted.GetQueuedAt() == refusalNote(loss):
+		return firstGracePause, nil
+	case found[0].CreateRevision <= loss && noted.GetCreateRevision() != found[0].CreateRevision: // it has gone, and any refusal with it
+		return retryInterval, nil
 	}
-	if found[0].CreateRevision <= loss && noted.GetQueuedAt() != refusalNote(loss) { // the leader with which the epoch opened stays
+	left := epochs.GetEpochs().GraceLeft(time.Duration(noted.GetLeaseTtl()) * time.Second)
+	if left == 0 || mayBePlain && noted.GetQueuedAt() == 0 {
+		return 0, nil
+	}
+	if found[0].CreateRevision <= loss { // the leader with which the epoch opened stays
 		then, err := q.read(ctx, func() *v1.RangeRequest {
 			front := Front(name)
 			front.Revision = loss

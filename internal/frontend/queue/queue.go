@@ -3,9 +3,12 @@
 package queue
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
@@ -48,6 +51,17 @@ func Front(name []byte) *v1.RangeRequest {
 		SortOrder:  v1.SortOrder_SORT_ORDER_ASCEND,
 		Limit:      1,
 	}
+}
+
+// nameIn returns the name of the queue that a read spans. Those of Node's etcd3 begin at NAME/\0.
+func nameIn(r *v1.RangeRequest) (name []byte, ok bool) {
+	return bytes.CutSuffix(bytes.TrimSuffix(r.GetKey(), []byte{0}), []byte{'/'})
+}
+
+// hasForm reports whether a client's read of a queue is like one of this package's.
+func hasForm(r, form *v1.RangeRequest) bool {
+	form.Key, form.MayEndEarly = r.Key, r.MayEndEarly
+	return proto.Equal(r, form)
 }
 
 // read returns the first key that a range finds, if any.

@@ -29,11 +29,12 @@ func PlaceOf(r *v1.TxnRequest) *Place {
 	if !ifAbsent || !oneKey || put.GetLease() == 0 || get.GetRevision() != 0 {
 		return nil
 	}
-	name, ok := bytes.CutSuffix(c.Key, Stem(nil, put.Lease))
-	if !ok {
+	name, _ := cutName(c.Key)
+	isDecimal := !bytes.Equal(c.Key, Stem(name, put.Lease))
+	if isDecimal && !bytes.Equal(c.Key, decimalStem(name, put.Lease)) {
 		return nil
 	}
-	p := &Place{Claim: Claim{Name: name, Lease: put.Lease}, mayBePlain: !readsFront(r.Success, name)}
+	p := &Place{Claim: Claim{Name: name, Lease: put.Lease}, isDecimal: isDecimal, mayBePlain: isDecimal || !readsFront(r.Success, name)}
 	p.checksum = p.sum()
 	return p
 }

@@ -51,6 +51,8 @@ type Place struct {
 	nonce []byte
 	// mayBePlain is for a transaction that is not known to be about a queue.
 	mayBePlain bool
+	// isDecimal is for a key that has its lease in decimal.
+	isDecimal bool
 	// ownLease is set if the call has granted the lease.
 	ownLease bool
 	// isWaiter is set once the call has created the key, or found another ahead while it was not stale. Its client then holds no lock by it.
@@ -65,10 +67,17 @@ type Place struct {
 	checksum uint64
 }
 
-func (p *Place) key() []byte { return append(Stem(p.Name, p.Lease), p.nonce...) }
+func (p *Place) stem() []byte {
+	if p.isDecimal {
+		return decimalStem(p.Name, p.Lease)
+	}
+	return Stem(p.Name, p.Lease)
+}
+
+func (p *Place) key() []byte { return append(p.stem(), p.nonce...) }
 
 func (p *Place) sum() uint64 {
-	return checksum.OfNumbers(checksum.OfBytes(p.Name), checksum.OfBytes(p.Value), checksum.OfFlags(p.IsLock, p.mayBePlain, p.ownLease, p.isWaiter),
+	return checksum.OfNumbers(checksum.OfBytes(p.Name), checksum.OfBytes(p.Value), checksum.OfFlags(p.IsLock, p.mayBePlain, p.isDecimal, p.ownLease, p.isWaiter),
 		checksum.OfBytes(p.nonce), uint64(p.Lease), uint64(p.revision), p.epoch, p.settled)
 }
 
@@ -187,7 +196,7 @@ func (q Queues) join(ctx context.Context, p *Place) error {
 			p.created(response.Header)
 			return nil
 		}
-		if own := keysOf(Stem(p.Name, p.Lease), response.GetTxn().Results[0].GetRange()); len(own) > 0 {
+		if own := keysOf(p.stem(), response.GetTxn().Results[0].GetRange()); len(own) > 0 {
 			return q.takeUp(ctx, p, own[0])
 		}
 		seen = int64(response.Header.Index)
@@ -199,8 +208,8 @@ func (q Queues) ownKeyOrGrace(ctx context.Context, p *Place) (*v1.KeyValue, erro
 	if left, _, err := q.graceLeft(ctx, p); err == nil && left == 0 {
 		return nil, nil
 	}
-	response, _ := q.do(ctx, func() *v1.Request { return &v1.Request{Op: &v1.Request_Range{Range: around(Stem(p.Name, p.Lease))}} })
-	if own := keysOf(Stem(p.Name, p.Lease), response.GetRange()); len(own) > 0 {
+	response, _ := q.do(ctx, func() *v1.Request { return &v1.Request{Op: &v1.Request_Range{Range: around(p.stem())}} })
+	if own := keysOf(p.stem(), response.GetRange()); len(own) > 0 {
 		return own[0], nil
 	}
 	return nil, q.awaitGrace(ctx, p)
@@ -208,7 +217,7 @@ func (q Queues) ownKeyOrGrace(ctx context.Context, p *Place) (*v1.KeyValue, erro
 
 // joining puts the place's key, or else reads those that may be its lease's.
 func (p *Place) joining(seen int64) *v1.TxnRequest {
-	near := around(Stem(p.Name, p.Lease))
+	near := around(p.stem())
 	put := &v1.Op{Op: &v1.Op_Put{Put: &v1.PutRequest{Key: p.key(), Value: p.Value, Lease: p.Lease, QueuedAt: placeNote}}}
 	absent := createdAt(near.Key, seen+1)
 	absent.RangeEnd, absent.Relation = near.RangeEnd, v1.Relation_RELATION_LESS
@@ -217,7 +226,7 @@ func (p *Place) joining(seen int64) *v1.TxnRequest {
 
 // takeUp makes a key that an earlier call created the place of this one.
 func (q Queues) takeUp(ctx context.Context, p *Place, found *v1.KeyValue) error {
-	nonce := bytes.Clone(bytes.TrimPrefix(found.Key, Stem(p.Name, p.Lease)))
+	nonce := bytes.Clone(bytes.TrimPrefix(found.Key, p.stem()))
 	p.amend(func() { p.nonce, p.revision = nonce, found.CreateRevision })
 	if p.IsLock || bytes.Equal(found.Value, p.Value) || !p.sound() {
 		return nil
