@@ -25,6 +25,17 @@ func (g *group) bench(flags string) (report bench.Report) {
 	return report
 }
 
+func TestTheMixesNeedOnlyTheirOwnRights(t *testing.T) {
+	g := startGroup(t, 3, true)
+	// The first is so hasty that most calls, renewals too, also go to a second replica.
+	for _, flags := range []string{"--mix grid --retry-after 1us", "--mix reads --watches 8", "--mix writes --api keelhaul"} {
+		r := g.bench(flags + " --rate 400 --counters 10 --connections 40")
+		if r.Operations["read"].Answered == 0 || r.Failures["PermissionDenied"]+r.Failures["Unknown"] != 0 || r.LeasesLost != 0 {
+			t.Errorf("%s: %d answered, %v failed, %d leases lost", flags, r.All.Answered, r.Failures, r.LeasesLost)
+		}
+	}
+}
+
 func TestAFleetNeedsOnlyItsOwnRights(t *testing.T) {
 	r := startGroup(t, 1, true).bench("--mix fleet")
 	if f := r.Fleet; len(f.Shares) != 2 || f.Dispatches[0].Heard.Answered != 40 || r.Failures["PermissionDenied"] != 0 {

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"time"
@@ -15,6 +16,8 @@ type config struct {
 	Metrics     []string
 	// connect replaces the network of etcd's API, so that tests can run in simulated time.
 	connect rawgrpc.Connector
+	// standIn is set if connections have only their own rights. See [pool.addStandIns].
+	standIn func(number int) (*tls.Config, error)
 
 	Mix                   string
 	Seed                  uint32

@@ -49,6 +49,8 @@ func (k credentials) of(number int, own rights.Identity) (*tls.Config, error) {
 	return secure, err
 }
 
+const ownRights = "own rights"
+
 // rights says in a report what the controllers may do.
 func (k credentials) rights() string {
 	switch {
@@ -59,5 +61,5 @@ func (k credentials) rights() string {
 	case k.allRights:
 		return "all rights"
 	}
-	return "own rights"
+	return ownRights
 }

@@ -33,9 +33,12 @@ func (o *options) play(ctx context.Context, c config, groups map[string][]string
 	secure := make([]*tls.Config, c.connections())
 	for i := range secure {
 		var err error
-		if secure[i], err = keys.of(i, rights.Identity{All: true}); err != nil {
+		if secure[i], err = keys.of(i, c.rightsOf(i, groups)); err != nil {
 			return Report{}, err
 		}
+	}
+	if keys.rights() == ownRights {
+		c.standIn = func(i int) (*tls.Config, error) { return keys.of(len(secure)+i, rights.Identity{All: true}) }
 	}
 	return dialAndRun(ctx, c, groups, secure, asRegion, p)
 }

@@ -20,21 +20,31 @@ type etcdDriver struct{ *pool }
 
 func dialEtcd(c config, groups map[string][]string, secure []*tls.Config) (_ map[string]driver, hangUp func(), _ error) {
 	drivers := map[string]driver{}
-	for prefix, endpoints := range groups {
-		drivers[prefix] = etcdDriver{newPool(c, endpoints, secure)}
-	}
-	return drivers, func() {
+	hangUp = func() {
 		for _, d := range drivers {
 			d.(etcdDriver).close()
 		}
-	}, nil
+	}
+	for prefix, endpoints := range groups {
+		p, err := newPool(c, endpoints, secure)
+		if err != nil {
+			hangUp()
+			return nil, nil, err
+		}
+		drivers[prefix] = etcdDriver{p}
+	}
+	return drivers, hangUp, nil
 }
 
 func invoke[Reply any](ctx context.Context, d etcdDriver, controller int, method string, request proto.Message) (*Reply, bool, error) {
-	return call(ctx, d.pool, controller, func(ctx context.Context, c *connection) (*Reply, error) {
+	return call(ctx, d.pool, controller, unary[Reply](method, request))
+}
+
+func unary[Reply any](method string, request proto.Message) func(context.Context, *connection) (*Reply, error) {
+	return func(ctx context.Context, c *connection) (*Reply, error) {
 		reply := new(Reply)
 		return reply, c.Invoke(ctx, method, request, any(reply).(proto.Message))
-	})
+	}
 }
 
 func etcdStamp(header *pb.ResponseHeader) stamp {
@@ -79,7 +89,11 @@ func (d etcdDriver) Scan(ctx context.Context, start, end []byte) (stamp, []recor
 }
 
 func (d etcdDriver) Put(ctx context.Context, controller int, key, value []byte, lease int64) (answer, error) {
-	reply, repeated, err := invoke[pb.PutResponse](ctx, d, controller, pb.KV_Put_FullMethodName, &pb.PutRequest{Key: key, Value: value, Lease: lease})
+	send := invoke[pb.PutResponse]
+	if lease != 0 {
+		send = invokeInOwnName[pb.PutResponse]
+	}
+	reply, repeated, err := send(ctx, d, controller, pb.KV_Put_FullMethodName, &pb.PutRequest{Key: key, Value: value, Lease: lease})
 	return answer{stamp: etcdStamp(reply.GetHeader()), applied: true, repeated: repeated}, err
 }
 
@@ -139,7 +153,7 @@ func (d etcdDriver) Grant(ctx context.Context, controller int, seconds int64) (i
 }
 
 func (d etcdDriver) grant(ctx context.Context, controller int, seconds int64) (_ stamp, lease int64, _ error) {
-	reply, _, err := invoke[pb.LeaseGrantResponse](ctx, d, controller, pb.Lease_LeaseGrant_FullMethodName, &pb.LeaseGrantRequest{TTL: seconds})
+	reply, _, err := invokeInOwnName[pb.LeaseGrantResponse](ctx, d, controller, pb.Lease_LeaseGrant_FullMethodName, &pb.LeaseGrantRequest{TTL: seconds})
 	return etcdStamp(reply.GetHeader()), reply.GetID(), err
 }
 
@@ -149,14 +163,14 @@ func (d etcdDriver) attach(ctx context.Context, key, value []byte, lease, since 
 }
 
 func (d etcdDriver) Renew(ctx context.Context, controller int, lease int64) (answer, error) {
-	reply, repeated, err := call(ctx, d.pool, controller, func(ctx context.Context, c *connection) (*pb.LeaseKeepAliveResponse, error) {
+	reply, repeated, err := callAsOwner(ctx, d.pool, controller, func(ctx context.Context, c *connection) (*pb.LeaseKeepAliveResponse, error) {
 		return c.renew(ctx, lease)
 	})
 	return answer{stamp: etcdStamp(reply.GetHeader()), applied: reply.GetTTL() > 0, repeated: repeated}, err
 }
 
 func (d etcdDriver) Revoke(ctx context.Context, controller int, lease int64) error {
-	_, _, err := invoke[pb.LeaseRevokeResponse](ctx, d, controller, pb.Lease_LeaseRevoke_FullMethodName, &pb.LeaseRevokeRequest{ID: lease})
+	_, _, err := callAsOwner(ctx, d.pool, controller, unary[pb.LeaseRevokeResponse](pb.Lease_LeaseRevoke_FullMethodName, &pb.LeaseRevokeRequest{ID: lease}))
 	if status.Code(err) == codes.NotFound {
 		return nil
 	}

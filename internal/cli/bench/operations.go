@@ -182,7 +182,7 @@ func (r *region) grant(ctx context.Context, controller int) error {
 		return err
 	}
 	r.leases[controller].id.Store(id)
-	key := r.controllers.key(controller)
+	key := r.ownKey(controller)
 	_, err = r.driver.Put(ctx, controller, key, newValue(key, smallestValue), id)
 	return err
 }

@@ -17,9 +17,7 @@ type region struct {
 	// abort ends the whole run with a wrong answer.
 	abort context.CancelCauseFunc
 
-	// Shards share the setpoints. Each has counters of its own, so that it can add them up.
-	setpoints, counters, controllers keyspace
-	manifest                         []byte
+	layout
 
 	mix      mix
 	zipf     zipf
@@ -31,15 +29,26 @@ type region struct {
 	watching sync.WaitGroup
 }
 
-func newRegion(c config, prefix string, d driver, p *progress, abort context.CancelCauseFunc) *region {
+// layout is where a shard's keys are. Shards share the setpoints. Each has counters of its own, so that it can add them up.
+type layout struct {
+	setpoints, counters, controllers keyspace
+	manifest                         []byte
+}
+
+func (c config) layoutUnder(prefix string) layout {
 	root := c.root(prefix)
-	return &region{
-		config: c, prefix: prefix, driver: d, progress: p, abort: abort,
+	return layout{
 		setpoints:   keyspace(root + "setpoint/"),
 		counters:    keyspace(fmt.Sprintf("%scounter/%d/", root, c.Shard)),
 		controllers: keyspace(fmt.Sprintf("%scontroller/%d/", root, c.Shard)),
 		manifest:    []byte(root + "records"),
-		mix:         mixes[c.Mix], zipf: newZipf(c.records()), tally: newTally(c.Duration),
+	}
+}
+
+func newRegion(c config, prefix string, d driver, p *progress, abort context.CancelCauseFunc) *region {
+	return &region{
+		config: c, prefix: prefix, driver: d, progress: p, abort: abort, layout: c.layoutUnder(prefix),
+		mix: mixes[c.Mix], zipf: newZipf(c.records()), tally: newTally(c.Duration),
 		leases: make([]lease, c.share(c.Controllers)),
 	}
 }

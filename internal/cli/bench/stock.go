@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,31 +23,45 @@ import (
 type pool struct {
 	// Connection i leads to replica i % replicas.
 	connections []*connection
-	replicas    int
-	homes       []atomic.Int32
-	retryAfter  time.Duration
+	// standIns is nil unless the connections have only their own rights.
+	standIns   []*connection
+	replicas   int
+	homes      []atomic.Int32
+	retryAfter time.Duration
 }
 
 type connection struct {
 	*rawgrpc.Conn
+	standIn  *connection
 	mutex    sync.Mutex
 	renewals *renewals
 }
 
-func newPool(c config, endpoints []string, secure []*tls.Config) *pool {
+func newConnection(c config, endpoints []string, number int, secure *tls.Config) *connection {
+	conn := rawgrpc.New(endpoints[(number+c.Shard-1)%len(endpoints)], secure)
+	conn.Connect = c.connect
+	return &connection{Conn: conn}
+}
+
+func newPool(c config, endpoints []string, secure []*tls.Config) (*pool, error) {
 	p := &pool{replicas: len(endpoints), homes: make([]atomic.Int32, c.share(c.Controllers)), retryAfter: c.RetryAfter}
 	for i := range secure {
-		conn := rawgrpc.New(endpoints[(i+c.Shard-1)%len(endpoints)], secure[i])
-		conn.Connect = c.connect
-		p.connections = append(p.connections, &connection{Conn: conn})
+		p.connections = append(p.connections, newConnection(c, endpoints, i, secure[i]))
+	}
+	if c.standIn != nil {
+		if err := p.addStandIns(c, endpoints); err != nil {
+			return nil, err
+		}
 	}
 	// They all connect together, as controllers do when their network returns.
-	for _, c := range p.connections {
+	for _, c := range p.all() {
 		c.Dial()
 	}
 	p.goHome()
-	return p
+	return p, nil
 }
+
+func (p *pool) all() []*connection { return slices.Concat(p.standIns, p.connections) }
 
 // poolOfOne sends each request once, over one connection.
 func poolOfOne(c *connection) *pool {
@@ -56,18 +71,18 @@ func poolOfOne(c *connection) *pool {
 // goHome gives each controller its own connection, which it may have left while all were connecting.
 func (p *pool) goHome() {
 	for controller := range p.homes {
-		p.homes[controller].Store(int32(controller % len(p.connections)))
+		p.homes[controller].Store(int32(p.own(controller)))
 	}
 }
 
 func (p *pool) reconnect() {
-	for _, c := range p.connections {
+	for _, c := range p.all() {
 		c.Redial()
 	}
 }
 
 func (p *pool) close() {
-	for _, c := range p.connections {
+	for _, c := range p.all() {
 		c.Close()
 	}
 }
@@ -93,7 +108,10 @@ type outcome[Reply any] struct {
 // that one is unavailable or slow. The first copy stays in the race, so that a
 // group that always takes longer than retryAfter is measured as slow, not dead.
 func call[Reply any](ctx context.Context, p *pool, controller int, send func(context.Context, *connection) (Reply, error)) (_ Reply, repeated bool, _ error) {
-	home := int(p.homes[controller].Load())
+	return callFrom(ctx, p, controller, int(p.homes[controller].Load()), send)
+}
+
+func callFrom[Reply any](ctx context.Context, p *pool, controller, home int, send func(context.Context, *connection) (Reply, error)) (_ Reply, repeated bool, _ error) {
 	if p.retryAfter == 0 {
 		reply, err := send(ctx, p.connections[home])
 		if status.Code(err) == codes.Unavailable {

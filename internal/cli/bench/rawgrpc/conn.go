@@ -82,6 +82,13 @@ func (c *Conn) Redial() {
 // Down reports whether a call would fail at once.
 func (c *Conn) Down() bool { return c.current().brokenFor() > 0 }
 
+// Answers reports whether the connection works, and the server has been heard since the last message was sent. It never dials.
+func (c *Conn) Answers() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.link != nil && c.link.brokenFor() == 0 && c.link.answers.Load()
+}
+
 // Close fails every call, now and later.
 func (c *Conn) Close() {
 	c.mutex.Lock()

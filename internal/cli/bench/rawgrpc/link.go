@@ -45,6 +45,8 @@ type link struct {
 	stop   context.CancelFunc
 	broken atomic.Pointer[time.Time]
 	queued chan struct{}
+	// answers is set by each frame that is read, and cleared by each message that is sent.
+	answers atomic.Bool
 	// greeted is closed when the server's settings have come.
 	greeted chan struct{}
 
@@ -234,6 +236,7 @@ func (l *link) read(socket io.Reader) error {
 			return err
 		}
 		l.mutex.Lock()
+		l.answers.Store(true)
 		l.onFrame(frame, fields)
 		l.flush()
 		err = l.err

@@ -100,6 +100,7 @@ func (s *Stream) write(data []byte, last bool) (rest []byte, room <-chan struct{
 		}
 		l.begin(s)
 	}
+	l.answers.Store(false)
 	for len(data) > 0 {
 		size := min(len(data), frameBytes)
 		if size > min(l.window, l.streamWindow+s.credit) {
