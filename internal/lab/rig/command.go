@@ -17,6 +17,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/keelhaul/keelhaul/internal/cli/bench"
 )
 
 const help = `Measure a fresh group of pinned replicas with slow links and disks, under the load of
@@ -25,13 +27,15 @@ logs and reports behind. bench/README.md explains the figures.
 
 Flags after -- go to "keelhaul bench". It uses the cores that taskset gives it.
 
-Scenarios:
+Scenarios, in which --hold replaces a fault's length:
 `
 
 const examples = `  keelhaul-lab measure --side main --side . --runs 3
   keelhaul-lab measure --mix writes --rate 100000 --api keelhaul
   keelhaul-lab measure --then '--mix reads' --then 'power-cut --duration 45s'
   keelhaul-lab measure peak --side etcd --side . -- --concurrency 1024
+  keelhaul-lab measure --mix fleet --controllers 90000 die power-cut
+  keelhaul-lab measure --times-peak 3 --then 'stall --times-peak 0.9'
   taskset -c 4-7 keelhaul-lab measure --small --profile follower calm kill power-cut`
 
 // small holds the defaults that --small changes.
@@ -79,15 +83,17 @@ func (o *options) bind(f *pflag.FlagSet) {
 
 	o.window = window{Mix: "grid", Rate: 50_000, WarmUp: 10 * time.Second, Duration: time.Minute}
 	o.window.bind(f)
-	f.StringArrayVar(&o.then, "then", nil, "measure the same group again; `WORDS` may change the scenario and the four flags above, and add some after --")
+	f.StringArrayVar(&o.then, "then", nil, "measure the same group again; `WORDS` may change the scenario and the six flags above, and add some after --")
 	f.StringVar(&o.API, "api", "etcd", "etcd, or keelhaul for Keelhaul's own client")
 	f.StringVar(&o.Size, "size", "2GB", "keys and values to load")
-	f.IntVar(&o.Controllers, "controllers", 20_000, "controllers, each with a lease")
+	f.IntVar(&o.Controllers, "controllers", 0, "controllers, each with a lease (default 20000, or 200000 in a fleet)")
 	f.IntVar(&o.Connections, "connections", 0, "clients' connections (default one for each controller)")
 	f.BoolVar(&o.Plain, "plain", false, "let clients use plain text, not TLS")
+	f.BoolVar(&o.AllRights, "all-rights", false, "give each controller all rights, not only its own")
 
 	f.IntVar(&o.Replicas, "replicas", 9, "the size of the group")
 	f.IntVar(&o.ReplicaCores, "replica-cores", 0, "cores that each replica has to itself (default 2, or if there are too few, all share them all)")
+	f.IntVar(&o.GroupCores, "group-cores", 0, "cores that all the replicas share, and nothing else; few make a group that a small machine can overload")
 	f.IntVar(&o.Caps.LinkMbit, "link-mbit", 100, "Mbit that each replica may send, and receive, in a second; 0 is no cap")
 	f.DurationVar(&o.Caps.RoundTrip, "round-trip", 10*time.Millisecond, "between replicas, and between a client and a replica")
 	f.IntVar(&o.Caps.DiskMiB, "disk-mib", 40, "MiB that each replica may read, and write, in a second; 0 is no cap")
@@ -112,6 +118,9 @@ func (o *options) complete(f *pflag.FlagSet, names []string) (err error) {
 	if o.small && !setsHistory { // so that the history is soon full, as it is in a long run
 		o.Settings = append([]string{`history = "32MiB"`}, o.Settings...)
 	}
+	if !f.Changed("controllers") {
+		o.Controllers = bench.DefaultControllers(o.Mix)
+	}
 	if o.Connections == 0 {
 		o.Connections = o.Controllers
 	}
@@ -133,7 +142,11 @@ func (o *options) complete(f *pflag.FlagSet, names []string) (err error) {
 	if err != nil {
 		return err
 	}
-	o.Cores, err = divide(cores, o.Replicas, o.ReplicaCores)
+	if o.GroupCores > 0 {
+		o.Cores, err = divideForGroup(cores, o.Replicas, o.GroupCores)
+	} else {
+		o.Cores, err = divide(cores, o.Replicas, o.ReplicaCores)
+	}
 	return err
 }
 
@@ -142,6 +155,9 @@ func (o *options) planOf(scenario string) (plan, error) {
 	p.Name, p.Scenario = scenario, scenario
 	if _, known := findScenario(scenario); !known {
 		return p, fmt.Errorf("there is no scenario called %q", scenario)
+	}
+	if err := p.window.validate(); err != nil {
+		return p, fmt.Errorf("%s: %w", scenario, err)
 	}
 	for _, words := range o.then {
 		next, err := p.changed(words)

@@ -22,12 +22,15 @@ func generatorCommand() *cobra.Command {
 	return command
 }
 
+// entrances are the addresses that controllers are given. The load assumes nothing else of them than a client port.
+func (r *run) entrances() []string { return r.group.Endpoints() }
+
 // generator is a command that has not been started. Of two equal flags, the later wins.
 func (r *run) generator(ctx context.Context, cores []int, nicer int, flags ...string) *exec.Cmd {
 	args := append(pinned(cores, urgency+nicer), fmt.Sprintf("/proc/%d/exe", os.Getpid()), "measure", "bench", "--json", "--cued", "--processes", "1",
-		"--endpoints", strings.Join(r.group.Endpoints(), ","), "--seed", fmt.Sprint(r.seed), "--size", r.Size)
+		"--endpoints", strings.Join(r.entrances(), ","), "--seed", fmt.Sprint(r.seed), "--size", r.Size)
 	if !r.Plain {
-		args = append(args, "--authority", r.group.Dir())
+		args = append(args, "--authority", r.group.Dir(), fmt.Sprint("--all-rights=", r.AllRights))
 	}
 	command := exec.CommandContext(ctx, args[0], append(args[1:], flags...)...)
 	command.Stderr = new(strings.Builder)
@@ -49,11 +52,18 @@ func (r *run) shards() int {
 
 // startLoad returns when every controller has its connection and its lease.
 func (r *run) startLoad(ctx context.Context, flags []string) (*bench.Processes, error) {
+	if !r.fleet() {
+		flags = append(flags, "--connections", fmt.Sprint(r.Connections), "--ramp", (r.WarmUp / 2).String())
+	}
 	return bench.StartProcesses(ctx, r.shards(), func(ctx context.Context, i int) *exec.Cmd {
-		return r.generator(ctx, r.Cores.shard(i, r.shards()), 0, slices.Concat([]string{
+		shard := r.generator(ctx, r.Cores.shard(i, r.shards()), 0, slices.Concat([]string{
 			"--shard", fmt.Sprint(i+1, "/", r.shards()), "--api", r.API, "--mix", r.Mix,
-			"--garbage", fmt.Sprint(r.garbage()), "--controllers", fmt.Sprint(r.Controllers), "--connections", fmt.Sprint(r.Connections),
-			"--warm-up", r.WarmUp.String(), "--ramp", (r.WarmUp / 2).String(), "--duration", r.Duration.String(),
+			"--garbage", fmt.Sprint(r.garbage()), "--controllers", fmt.Sprint(r.Controllers),
+			"--warm-up", r.WarmUp.String(), "--duration", r.Duration.String(),
 		}, flags, r.BenchFlags)...)
+		if r.fleet() {
+			shard.Env = append(os.Environ(), bench.Threads(len(r.Cores.Load), r.shards()))
+		}
+		return shard
 	})
 }

@@ -18,14 +18,14 @@ type plan struct {
 
 	API, Size                string
 	Controllers, Connections int
-	Plain                    bool
+	Plain, AllRights         bool
 
-	Replicas, ReplicaCores int
-	Cores                  cores
-	Caps                   cluster.Caps
-	Settings               []string
-	Victims                int
-	SpareLeader            bool
+	Replicas, ReplicaCores, GroupCores int
+	Cores                              cores
+	Caps                               cluster.Caps
+	Settings                           []string
+	Victims                            int
+	SpareLeader                        bool
 
 	Profile, Disks, Logs string
 }
@@ -42,8 +42,12 @@ func (p plan) validate() error {
 		return errors.New("--victims is more than there are replicas to hit")
 	case min(p.Controllers, p.Connections) < 1 || p.Connections > p.Controllers:
 		return errors.New("--connections is from 1 to --controllers")
-	case min(p.Caps.LinkMbit, p.Caps.DiskMiB, p.Caps.DiskIOPS, p.ReplicaCores) < 0 || p.Caps.RoundTrip < 0:
+	case min(p.Caps.LinkMbit, p.Caps.DiskMiB, p.Caps.DiskIOPS, p.ReplicaCores, p.GroupCores) < 0 || p.Caps.RoundTrip < 0:
 		return errors.New("caps and cores are not negative")
+	case p.ReplicaCores > 0 && p.GroupCores > 0:
+		return errors.New("give --replica-cores or --group-cores, not both")
+	case p.fleet() && (p.Connections != p.Controllers || p.API != "etcd"):
+		return errors.New("a fleet has a connection for each controller, and uses etcd's API")
 	case p.Profile != "" && p.Profile != "leader" && p.Profile != "follower" && p.seatOf(p.Profile) < 0:
 		return fmt.Errorf("--profile is leader, follower or a replica's name, not %q", p.Profile)
 	}

@@ -2,6 +2,7 @@ package rig
 
 import (
 	"cmp"
+	"math"
 
 	"github.com/keelhaul/keelhaul/internal/cli/bench"
 )
@@ -20,8 +21,10 @@ type result struct {
 	// Load is nil for an idle group.
 	Load  *bench.Report `json:"load,omitempty"`
 	Fault *recovery     `json:"fault,omitempty"`
-	// Peak is what an overload doubled.
+	// Peak is what the offered rate is a multiple of.
 	Peak float64 `json:"peak,omitempty"`
+	// Prompt is the operations a second that were served within 300 ms.
+	Prompt float64 `json:"prompt"`
 	// Wear is the amplification while the files were rewritten at their full size.
 	Wear    float64 `json:"wear,omitempty"`
 	Profile string  `json:"profile,omitempty"`
@@ -38,11 +41,27 @@ type recovery struct {
 	FirstWrite float64 `json:"first_write"`
 	FourFifths float64 `json:"four_fifths"`
 	AllServe   float64 `json:"all_serve"`
+	// Served is until 99% of the requests are answered again, and Prompt until as many are within 300 ms.
+	Served float64 `json:"served"`
+	Prompt float64 `json:"prompt"`
+	// A fleet has these, unless they never happened. It may be back before the fault has ended.
+	AllBack *float64 `json:"all_back,omitempty"`
+	AllHear *float64 `json:"all_hear,omitempty"`
 }
 
+// promptMillis is how long a hasty client waits.
+const promptMillis = 300
+
 func (r *result) addLoad(report bench.Report) {
-	if r.Load = &report; r.Fault != nil {
-		r.Fault.FirstWrite, r.Fault.FourFifths = firstWrite(report, r.Fault.Ended), fourFifths(report, r.Fault.Ended)
+	r.Load, r.Prompt = &report, within(report.All, promptMillis)/report.Seconds
+	f := r.Fault
+	if f == nil {
+		return
+	}
+	f.FirstWrite, f.FourFifths = firstWrite(report, f.Ended), fourFifths(report, f.Ended)
+	f.Served, f.Prompt = nearlyAll(report, f.Ended, math.MaxInt32), nearlyAll(report, f.Ended, promptMillis)
+	if report.Fleet != nil {
+		f.AllBack, f.AllHear = allBack(report.Fleet, f.Ended), allHear(report.Fleet, f)
 	}
 }
 
@@ -55,12 +74,22 @@ func firstWrite(report bench.Report, after float64) float64 {
 	return never
 }
 
-// fourFifths finds the end of the first of five seconds in a row that each served that share of the
-// load. Fewer will do if they are the last of the window.
 func fourFifths(report bench.Report, after float64) float64 {
+	return regained(report, after, func(s bench.Second) bool { return float64(s.Completed) >= 0.8*report.Offered })
+}
+
+// nearlyAll goes by the requests that fell due in each second, since their number varies by more than 1%.
+func nearlyAll(report bench.Report, after float64, millis int64) float64 {
+	return regained(report, after, func(s bench.Second) bool {
+		return 100*within(s.Waits, millis) >= 99*float64(s.Waits.Answered+s.Waits.Failed)
+	})
+}
+
+// regained finds the end of the first of five good seconds in a row. Fewer will do if they are the last of the window.
+func regained(report bench.Report, after float64, good func(bench.Second) bool) float64 {
 	first := never
 	for second := int(after); second < int(report.Seconds) && (first == never || second < first+5); second++ {
-		if float64(report.Series[second].Completed) < 0.8*report.Offered {
+		if !good(report.Series[second]) {
 			first = never
 		} else if first == never {
 			first = second

@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"math"
 	"reflect"
 	"slices"
 	"testing"
@@ -20,6 +21,9 @@ func TestDividingTheCores(t *testing.T) {
 	}
 	if _, err := divide(four, 3, 2); err == nil {
 		t.Error("six cores were found among four")
+	}
+	if got, _ := divideForGroup(four, 3, 1); !reflect.DeepEqual(got.Replicas, [][]int{{4}, {4}, {4}}) || !slices.Equal(got.Load, four[1:]) {
+		t.Errorf("one core for all: %+v", got)
 	}
 	all := plan{Replicas: 32}.seats()
 	got, _ := divide(all, 9, 0)
@@ -53,6 +57,33 @@ func TestRecoveryCountsFromTheEndOfTheFault(t *testing.T) {
 	}
 }
 
+func TestNearlyAllGoesByTheSecondInWhichARequestFellDue(t *testing.T) {
+	second := func(prompt, slow, failed int64) bench.Second {
+		return bench.Second{Waits: bench.Waits{Answered: prompt + slow, Failed: failed, Buckets: map[int64]int64{300_000: prompt, 301_000: slow}}}
+	}
+	good := second(99, 0, 1)
+	report := bench.Report{Seconds: 10, Series: []bench.Second{good, second(0, 0, 100), good, second(98, 0, 2), second(0, 100, 0), second(98, 2, 0), good, good, good, good}}
+	report.All = second(500, 200, 100).Waits
+	r := result{Fault: &recovery{Began: 1, Ended: 1.5}}
+	if r.addLoad(report); r.Fault.Served != 3.5 || r.Fault.Prompt != 5.5 || r.Prompt != 50 {
+		t.Errorf("99%% after %v s, and promptly after %v; %v prompt ops/s", r.Fault.Served, r.Fault.Prompt, r.Prompt)
+	}
+}
+
+func TestAFleetsRecovery(t *testing.T) {
+	heard := func(due float64, millis bench.Millis) bench.Dispatch {
+		return bench.Dispatch{Due: due, Heard: bench.Waits{Max: millis}}
+	}
+	f := &bench.Fleet{LastBack: 12_000, Dispatches: []bench.Dispatch{heard(5, 9000), heard(10, 500), heard(15, 2000), heard(20, bench.Millis(math.Inf(1)))}}
+	got := []string{
+		tenths(allBack(f, 10)), tenths(allBack(f, 13)), tenths(allBack(&bench.Fleet{LastBack: bench.Millis(math.Inf(1))}, 10)),
+		tenths(allHear(f, &recovery{Began: 10, Ended: 10})), tenths(allHear(f, &recovery{Began: 10, Ended: 13})), tenths(allHear(f, &recovery{Began: 10, Ended: 18})),
+	}
+	if want := []string{"2.0", "-1.0", "never", "0.5", "4.0", "never"}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
 func TestCPUAddsUpOverARestart(t *testing.T) {
 	var u use
 	readings := []time.Duration{50, 52, 0, 1, 3}
@@ -80,7 +111,7 @@ func TestALaterWindowChangesOnlyWhatItNames(t *testing.T) {
 	if got, err := first.changed(words); err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v and %v, want %+v", got, err, want)
 	}
-	for _, words := range []string{"peak", "kill pause", "--size 1MB", "--duration 0s"} {
+	for _, words := range []string{"peak", "kill pause", "--size 1MB", "--duration 0s", "kill --hold 50s", "stall --duration 6s", "overload --mix fleet", "--mix fleet --times-peak 2"} {
 		if _, err := first.changed(words); err == nil {
 			t.Errorf("%q was taken", words)
 		}

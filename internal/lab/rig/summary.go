@@ -16,18 +16,23 @@ import (
 const seriesLength = 20
 
 func (p plan) describe() string {
-	cores, clients := fmt.Sprint("with ", len(p.Cores.Replicas[0]), " cores each"), "TLS"
+	cores, clients := fmt.Sprint("with ", len(p.Cores.Replicas[0]), " cores each"), "TLS connections with their own rights"
 	if p.Cores.Shared {
 		cores = fmt.Sprint("sharing ", len(p.Cores.Load), " cores with the load")
 	}
+	if p.Cores.Pooled {
+		cores = fmt.Sprint("sharing ", len(p.Cores.Replicas[0]), " cores")
+	}
 	if p.Plain {
-		clients = "plain"
+		clients = "plain connections"
+	} else if p.AllRights {
+		clients = "TLS connections with all rights"
 	}
 	caps := fmt.Sprintf("%v, %d Mbit/s, %d MiB/s, %d IOPS", p.Caps.RoundTrip, p.Caps.LinkMbit, p.Caps.DiskMiB, p.Caps.DiskIOPS)
 	if !p.wired() && p.Caps.DiskMiB+p.Caps.DiskIOPS == 0 {
 		caps = "no caps"
 	}
-	return fmt.Sprintf("%d replicas %s, %s; %s, %d %s connections, %s API, %s, %v",
+	return fmt.Sprintf("%d replicas %s, %s; %s, %d %s, %s API, %s, %v",
 		p.Replicas, cores, caps, p.Size, p.Connections, clients, p.API, p.Mix, p.Duration)
 }
 
@@ -41,6 +46,9 @@ func (r result) print(out io.Writer) {
 	if r.Load != nil && r.Seconds > 0 {
 		r.printLoad(line)
 		r.printRecovery(line)
+		if r.Load.Fleet != nil {
+			r.printFleet(line)
+		}
 		r.printCosts(line)
 	} else if r.Error == "" {
 		line("idle", "the busiest replica: %.1f%% of a core; link %.0f kB/s in, %.0f out; device %.2f GB a day, in %.1f writes/s", 100*r.most(cpu)/r.Seconds,
@@ -99,12 +107,13 @@ func (r result) printLoad(line printer) {
 func (r result) printRecovery(line printer) {
 	if f := r.Fault; f != nil {
 		line("fault", "from %.1f to %.1f s %s", f.Began, f.Ended, f.Hit)
-		line("after", "first write %s s; four fifths of the load %s s; all serve %s s", r.after(f.FirstWrite), r.after(f.FourFifths), r.after(f.AllServe))
+		line("after", "first write %s s; four fifths of the load %s s; 99%% %s s, and within 300 ms %s s; all serve %s s",
+			r.after(f.FirstWrite), r.after(f.FourFifths), r.after(f.Served), r.after(f.Prompt), r.after(f.AllServe))
 	}
 	if r.Peak > 0 {
 		renewals := r.Load.Operations["renew"]
-		line("excess", "within 300 ms: %.0f%% of the peak of %.0f ops/s, and %.0f%% of renewals; failures took p50 %s p99 %s ms",
-			100*within(r.Load.All, 300)/r.Load.Seconds/r.Peak, r.Peak, 100*within(renewals, 300)/float64(max(renewals.Answered+renewals.Failed, 1)),
+		line("excess", "offered %.2g times the peak of %.0f ops/s; within 300 ms: %.0f%% of the peak, and %.0f%% of renewals; failures took p50 %s p99 %s ms",
+			r.Load.Offered/r.Peak, r.Peak, 100*r.Prompt/r.Peak, 100*within(renewals, promptMillis)/float64(max(renewals.Answered+renewals.Failed, 1)),
 			millis(r.Load.Failing.P50), millis(r.Load.Failing.P99))
 	}
 }
@@ -146,27 +155,29 @@ func (r result) printCosts(line printer) {
 // printTable has a row for each run, with those of one side together.
 func printTable(out io.Writer, results []result) {
 	table := tabwriter.NewWriter(out, 0, 0, 1, ' ', tabwriter.AlignRight)
-	defer table.Flush()
-	fmt.Fprintln(table, "\nside\tscenario\tops/s\tfail%\tp50\tp99\tp99.9\tstall\tus/op\tMbit\tdisk\tlate\tstolen%\twrite\t4/5\tall\t")
+	fmt.Fprintln(table, "\nside\tscenario\tops/s\tin 300\tfail%\tp50\tp99\tp99.9\tstall\tus/op\tMbit\tdisk\tlate\tstolen%\twrite\t4/5\t99%\tprompt\tall\t")
 	sides := func(r result) int {
 		return slices.IndexFunc(results, func(first result) bool { return first.Side == r.Side && first.Scenario == r.Scenario })
 	}
-	for _, r := range slices.SortedStableFunc(slices.Values(results), func(a, b result) int { return sides(a) - sides(b) }) {
+	sorted := slices.SortedStableFunc(slices.Values(results), func(a, b result) int { return sides(a) - sides(b) })
+	for _, r := range sorted {
 		fmt.Fprintf(table, "%s\t%s\t", r.Side, r.Scenario)
 		switch l := r.Load; {
 		case r.Error != "":
-			fmt.Fprint(table, "FAILED", strings.Repeat("\t", 14))
+			fmt.Fprint(table, "FAILED", strings.Repeat("\t", 17))
 		case l == nil:
-			fmt.Fprintf(table, "\t\t\t\t\t\t\t%.2f%s", r.mbit(r.most(bytesOut)), strings.Repeat("\t", 7))
+			fmt.Fprintf(table, "\t\t\t\t\t\t\t\t%.2f%s", r.mbit(r.most(bytesOut)), strings.Repeat("\t", 9))
 		default:
-			fmt.Fprintf(table, "%.0f\t%.2f\t%s\t%s\t%s\t%s\t%.0f\t%.1f\t%.1f\t%s\t%.1f\t", l.Throughput, failedPercent(l.All), millis(l.All.P50), millis(l.All.P99),
+			fmt.Fprintf(table, "%.0f\t%.0f\t%.2f\t%s\t%s\t%s\t%s\t%.0f\t%.1f\t%.1f\t%s\t%.1f\t", l.Throughput, r.Prompt, failedPercent(l.All), millis(l.All.P50), millis(l.All.P99),
 				millis(l.All.P999), millis(l.LongestStall), r.microsEach(cpu), r.mbit(max(r.most(bytesIn), r.most(bytesOut))), r.amplification(), millis(l.Generator.Lateness.P99), 100*r.Rig.Stolen)
 			if f := r.Fault; f != nil {
-				fmt.Fprintf(table, "%s\t%s\t%s\t", r.after(f.FirstWrite), r.after(f.FourFifths), r.after(f.AllServe))
+				fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t", r.after(f.FirstWrite), r.after(f.FourFifths), r.after(f.Served), r.after(f.Prompt), r.after(f.AllServe))
 			} else {
-				fmt.Fprint(table, "\t\t\t")
+				fmt.Fprint(table, "\t\t\t\t\t")
 			}
 		}
 		fmt.Fprintln(table)
 	}
+	table.Flush()
+	printFleets(out, sorted)
 }
