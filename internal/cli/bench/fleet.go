@@ -119,6 +119,13 @@ func (f *fleet) schedule(start, _ time.Time) {
 	}
 }
 
+// shookHands notes how long the load itself held a handshake up.
+func (f *fleet) shookHands(queued time.Duration) {
+	if census := f.census.Load(); census != nil && census.now() >= 0 {
+		census.handshakes.add(queued)
+	}
+}
+
 // offer adds the dispatches, the reads and the reports to the renewals, which the members time themselves.
 func (f *fleet) offer(ctx context.Context) {
 	if f.Shard == 1 {

@@ -12,6 +12,7 @@ import (
 type census struct {
 	*tally
 	dispatches []dispatchTally
+	handshakes histogram
 
 	roll sync.Mutex
 	// away has the controllers that were not back at the end of each second.
@@ -109,7 +110,7 @@ func (c *census) report(first, members, all int) *Fleet {
 	f := &Fleet{
 		Controllers: members, Of: all, Shares: [][2]int{{first, first + members}},
 		Left: maps.Clone(c.reconnects), Departures: maps.Clone(c.departures), FailedAttempts: c.failedAttempts,
-		LastBack: inMillis(c.lastBack),
+		LastBack: inMillis(c.lastBack), Handshakes: c.handshakes.waits(),
 	}
 	if c.stillAway {
 		f.LastBack = forever

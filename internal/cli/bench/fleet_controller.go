@@ -116,7 +116,7 @@ func (d departure) Unwrap() error { return d.error }
 // attend is one session, from the dial to the error that ends it.
 func (c *controller) attend(life context.Context, endpoint string) error {
 	conn := &connection{Conn: rawgrpc.New(endpoint, c.secure)}
-	conn.Connect = c.fleet.connect
+	conn.Connect, conn.Queued = c.fleet.connect, c.fleet.shookHands
 	defer conn.Close()
 	dialling, cancel := context.WithTimeout(life, connectPatience)
 	err := conn.Await(dialling)

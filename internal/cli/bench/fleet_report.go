@@ -37,6 +37,8 @@ type Fleet struct {
 	// FailedAttempts counts those that ended before, and Departures all by their cause.
 	FailedAttempts int64            `json:"failed_attempts"`
 	Departures     map[string]int64 `json:"departures"`
+	// Handshakes is how long each waited for the load's own processors. The time to come back includes it.
+	Handshakes Waits `json:"handshake_lateness"`
 }
 
 // Dispatch is one change of the signal. Its times run from when it fell due.
@@ -77,6 +79,7 @@ func mergeFleets(parts []Report) (*Fleet, error) {
 			return nil, fmt.Errorf("controller %d is in two reports: give each shard its own I, and all the same N and --processes", sum.Shares[i][0])
 		}
 	}
+	sum.Handshakes.summarize()
 	for i := range sum.Dispatches {
 		sum.Dispatches[i].Heard.summarize()
 		sum.Slowest = max(sum.Slowest, sum.Dispatches[i].Heard.Max)
@@ -96,6 +99,7 @@ func (f *Fleet) add(part *Fleet) {
 		f.Back[second] += back
 	}
 	f.LastBack = max(f.LastBack, part.LastBack)
+	f.Handshakes.merge(part.Handshakes)
 	f.FailedAttempts += part.FailedAttempts
 	for endpoint, count := range part.Left {
 		f.Left[endpoint] += count
@@ -162,4 +166,7 @@ func (f *Fleet) printFigures(line func(name, format string, arguments ...any)) {
 		line("the last was back", "at %.1f s", float64(f.LastBack)/1000)
 	}
 	line("reconnects", "%s", f.DescribeReconnects())
+	if late := f.Handshakes; late.Answered > 0 {
+		line("handshakes ran late", "p50 %v ms, p99 %v ms, max %v ms", late.P50, late.P99, late.Max)
+	}
 }

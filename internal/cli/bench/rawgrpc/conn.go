@@ -26,6 +26,8 @@ type Connector func(ctx context.Context, network, address string) (net.Conn, err
 type Conn struct {
 	// Connect, if set before the first use, replaces TCP and TLS.
 	Connect Connector
+	// Queued, if set likewise, is told how long each handshake waited for this process's own processors.
+	Queued func(time.Duration)
 
 	address string
 	secure  *tls.Config
@@ -40,6 +42,9 @@ func New(address string, secure *tls.Config) *Conn {
 	if secure != nil {
 		secure = secure.Clone()
 		secure.NextProtos = []string{"h2"}
+		if secure.ServerName == "" {
+			secure.ServerName, _, _ = net.SplitHostPort(address) // a bad one fails the dial
+		}
 	}
 	return &Conn{address: address, secure: secure}
 }
@@ -48,7 +53,7 @@ func (c *Conn) current() *link {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.link == nil || !c.closed && c.link.brokenFor() > redialAfter {
-		c.link = newLink(c.address, c.secure, c.Connect)
+		c.link = c.newLink()
 	}
 	return c.link
 }
@@ -75,7 +80,7 @@ func (c *Conn) Redial() {
 	defer c.mutex.Unlock()
 	if c.link != nil && !c.closed {
 		c.link.fail(errors.New("reconnecting"))
-		c.link = newLink(c.address, c.secure, c.Connect)
+		c.link = c.newLink()
 	}
 }
 

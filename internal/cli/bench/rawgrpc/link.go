@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"net"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -84,16 +83,13 @@ func idleLink(address string, secure *tls.Config) *link {
 	return l
 }
 
-func newLink(address string, secure *tls.Config, dial Connector) *link {
-	l := idleLink(address, secure)
+func (c *Conn) newLink() *link {
+	l, dial := idleLink(c.address, c.secure), c.Connect
 	if dial == nil {
-		dialer := &net.Dialer{Timeout: dialTimeout, Control: prepare}
-		if dial = dialer.DialContext; secure != nil {
-			dial = (&tls.Dialer{NetDialer: dialer, Config: secure}).DialContext
-		}
+		dial = c.dial
 	}
 	go func() {
-		socket, err := dial(l.ctx, "tcp", address)
+		socket, err := dial(l.ctx, "tcp", c.address)
 		if err == nil {
 			context.AfterFunc(l.ctx, func() { socket.Close() })
 			go func() { l.fail(l.read(socket)) }()
