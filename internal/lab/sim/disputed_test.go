@@ -55,6 +55,7 @@ func TestSlowClocksOnOldDisksOpenNoLowerEpoch(t *testing.T) {
 					for i, n := range rest {
 						n.restore(old[i])
 					}
+					g.LoseLandmarks(rest...)
 					g.ShiftClocks(^anHour+1, rest[2:]...)
 					if g.Start(rest...); w.ordered {
 						g.keepOrdering(seatsOf(absent), rest...)
@@ -84,6 +85,7 @@ func TestAnOrderWaitsUntilASlowClockHasPassedTheForgottenEpoch(t *testing.T) {
 		g.Rises(func() {
 			g.Blackout(a)
 			b.restore(old)
+			g.LoseLandmarks(b)
 			c.clockOffset -= 7 * protocol.Second
 			g.Start(b, c)
 			g.keepOrdering(seatsOf(a), b, c)

@@ -260,9 +260,12 @@ func TestRevivedFounderWaitsToHearOfLaterMembers(t *testing.T) {
 }
 
 // This is outside the assumption: the only founder is restored with its manifest, and serves beside the real group.
-// Its clock is fast, so only its log shows how high the next epoch must be.
+// Its clock is fast, so only its log and its landmark show how high the next epoch must be.
 func TestRevivedFounderYieldsToTheRealGroup(t *testing.T) {
-	variants(t, Options{Replicas: 1}, map[string]bool{"that has booted": true, "that serves": false}, func(g *stage, booted bool) {
+	type meeting struct{ booted, noLandmark bool }
+	variants(t, Options{Replicas: 1}, map[string]meeting{
+		"that has booted": {booted: true}, "that serves": {}, "without its landmark": {noLandmark: true},
+	}, func(g *stage, m meeting) {
 		founder := g.nodes[0]
 		g.Put("early")
 		image := founder.clone()
@@ -277,8 +280,14 @@ func TestRevivedFounderYieldsToTheRealGroup(t *testing.T) {
 		g.Swap(founder, image)
 		g.Run(3 * time.Second)
 		stray := g.await(g.put(founder, "stray"))
-		if g.Run(time.Second); booted { // voters would refuse its log however that ranked
+		if g.Run(time.Second); m.booted { // voters would refuse its log however that ranked
 			reboot(g.nodes[1:]...)
+		}
+		if m.noLandmark {
+			founder.kill()
+			g.LoseLandmarks(founder)
+			founder.install(g.operator.latest())
+			founder.start()
 		}
 		g.Heal()
 		g.Run(5 * time.Second)
