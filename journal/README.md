@@ -270,6 +270,7 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [The gate draws no random seeds and no new inputs](testing/the-gate-draws-nothing-at-random.md) | Seeds follow from a hash of the simulated code, and the fuzzers replay an archive. |
 | [The short tests fit two cores](testing/the-short-tests-fit-two-cores.md) | The longest tests are left to the gate. Over half of what remains is the build. |
 | [The benchmark checks every answer as it comes, without a history](testing/the-benchmark-checks-every-answer.md) | 24 bytes a key are enough to catch a stale read. |
+| [A fleet is played with a real connection for each controller, and silence fails the run](testing/play-a-fleet-with-real-connections.md) | A controller costs the load 70 KB, and its handshakes bound how soon a fleet can be seen to come back. |
 | [The benchmark's sockets discard unsent data when they close](testing/benchmark-sockets-discard-unsent-data.md) | A write that timed out can land long after its process has gone. |
 | [State each known issue once, by its cause, and not in the README](testing/state-each-known-issue-once.md) | Of 89 issues, 10 could be ended and 19 lie outside the fault model. The page says where each went. |
 

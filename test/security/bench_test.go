@@ -26,6 +26,7 @@ func (g *group) bench(flags string) (report bench.Report) {
 }
 
 func TestTheMixesNeedOnlyTheirOwnRights(t *testing.T) {
+	t.Parallel()
 	g := startGroup(t, 3, true)
 	// The first is so hasty that most calls, renewals too, also go to a second replica.
 	for _, flags := range []string{"--mix grid --retry-after 1us", "--mix reads --watches 8", "--mix writes --api keelhaul"} {
@@ -37,6 +38,7 @@ func TestTheMixesNeedOnlyTheirOwnRights(t *testing.T) {
 }
 
 func TestAFleetNeedsOnlyItsOwnRights(t *testing.T) {
+	t.Parallel()
 	r := startGroup(t, 1, true).bench("--mix fleet")
 	if f := r.Fleet; len(f.Shares) != 2 || f.Dispatches[0].Heard.Answered != 40 || r.Failures["PermissionDenied"] != 0 {
 		t.Errorf("%+v; %v failed", f, r.Failures)

@@ -121,7 +121,7 @@ func (f *fleet) schedule(start, _ time.Time) {
 
 // shookHands notes how long the load itself held a handshake up.
 func (f *fleet) shookHands(queued time.Duration) {
-	if census := f.census.Load(); census != nil && census.now() >= 0 {
+	if census := f.census.Load(); census != nil && census.covers(census.now()) {
 		census.handshakes.add(queued)
 	}
 }

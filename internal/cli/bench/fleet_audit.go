@@ -65,8 +65,12 @@ func (f *fleet) await(ctx context.Context, done func(*controller) bool) (away, b
 	return away, behind
 }
 
+// changeSetpoints is gentle, and lets other shards' last requests end first, so that it spoils no figure.
 func (f *fleet) changeSetpoints(ctx context.Context) error {
-	return f.putEach(ctx, "setpoints", len(f.members), func(i int) []byte { return f.members[i].watches[ownWatch].key })
+	if f.Shards > 1 {
+		sleep(ctx, f.Duration+dispatchEvery-f.tally.now())
+	}
+	return f.putEach(ctx, "setpoints", len(f.members), 1, func(i int) []byte { return f.members[i].watches[ownWatch].key })
 }
 
 // checkOnline wants the key of each lease that cannot have run out.

@@ -41,7 +41,7 @@ func (r *region) load(ctx context.Context) error {
 	case r.Shards > 1:
 		return fmt.Errorf("seed %d is not loaded: run once with --load-only and no --shard", r.Seed)
 	}
-	err = r.putEach(ctx, "load", r.records(), r.setpoints.key)
+	err = r.putEach(ctx, "load", r.records(), 32, r.setpoints.key)
 	if err != nil {
 		return err
 	}
@@ -50,10 +50,10 @@ func (r *region) load(ctx context.Context) error {
 	})
 }
 
-// putEach gives some keys new values, in batches.
-func (r *region) putEach(ctx context.Context, name string, count int, keyOf func(int) []byte) error {
+// putEach gives some keys new values, in batches, width at a time.
+func (r *region) putEach(ctx context.Context, name string, count, width int, keyOf func(int) []byte) error {
 	perBatch := min(batchRecords, batchBytes/(keyBytes+r.ValueSize))
-	return r.each(ctx, name, (count+perBatch-1)/perBatch, 32, func(ctx context.Context, batch int) error {
+	return r.each(ctx, name, (count+perBatch-1)/perBatch, width, func(ctx context.Context, batch int) error {
 		var records []record
 		for number := batch * perBatch; number < min((batch+1)*perBatch, count); number++ {
 			key := keyOf(number)
