@@ -58,6 +58,8 @@ Three replicas with a core each, 50 MB, 15,000 controllers with their own rights
 
 These came before the handshakes took turns. In the power cut, a renewal failed 18,412 times, and each failure costs a handshake.
 
+With 600 controllers, no check blamed a correct group through a wiped majority, a partition, a stall, a pause, killed workers or a history of 1 MiB. Nor did any blame etcd, through a kill and a power cut.
+
 ## Own rights
 
 In the other mixes, a hasty call reaches a second replica over another controller's connection. Setpoints and counters are shared, so that still works. A renewal does not.
