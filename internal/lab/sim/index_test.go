@@ -80,6 +80,24 @@ func TestIndexRisesAndKeepsTo14Digits(t *testing.T) {
 	})
 }
 
+// Neither a seal nor a landmark is left of the lost writes, so only the clock can lift the index above theirs.
+func TestIndexRisesAboveWritesOfWhichNothingIsLeft(t *testing.T) {
+	variants(t, Options{Replicas: 3}, map[string]bool{"on old disks": false, "on blank disks": true}, func(g *stage, blank bool) {
+		g.AllowUntracedLoss()
+		g.Put("feeder/7")
+		forget := g.OldMachines()
+		if blank {
+			forget = func() { g.WipeMachines(g.nodes...) }
+		}
+		for range 2 {
+			for range 5 {
+				g.Put("lost")
+			}
+			g.Rises(forget)
+		}
+	})
+}
+
 func (g *stage) ShiftClocks(by protocol.Time, nodes ...*node) {
 	for _, n := range nodes {
 		n.clockOffset += by
