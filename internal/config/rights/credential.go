@@ -128,6 +128,8 @@ type Listing struct {
 	State   State     `json:"state"`
 	All     bool      `json:"all,omitempty"`
 	Grant
+	// For has the beginnings of the names that a gateway may speak for.
+	For []string `json:"gateway_for,omitempty"`
 }
 
 // State says whether a certificate is served.
@@ -149,5 +151,5 @@ func (r *Revocations) Describe(c *Credential, now time.Time) Listing {
 	} else if now.After(c.Expires) {
 		state = Expired
 	}
-	return Listing{c.Name, c.Serial, c.Issuer, c.Expires, state, id.All, Grant{id.Read, id.Write}}
+	return Listing{c.Name, c.Serial, c.Issuer, c.Expires, state, id.All, Grant{id.Read, id.Write}, id.For}
 }

@@ -24,6 +24,8 @@ type Identity struct {
 	// Read and Write are prefixes of keys. The right to write includes the right to
 	// read, since comparisons, counters and previous values all tell what is there.
 	Read, Write []string
+	// For makes it a gateway, which may speak for the names that begin with one of these.
+	For []string
 }
 
 const scheme = "keelhaul"
@@ -31,7 +33,7 @@ const scheme = "keelhaul"
 // URI is how a certificate carries an identity, among its alternative names. The
 // name is the certificate's common name.
 func (id *Identity) URI() *url.URL {
-	query := url.Values{"generation": {strconv.FormatUint(id.Generation, 10)}, "read": id.Read, "write": id.Write}
+	query := url.Values{"generation": {strconv.FormatUint(id.Generation, 10)}, "read": id.Read, "write": id.Write, "for": id.For}
 	if id.All {
 		query.Set("all", "true")
 	}
@@ -44,7 +46,7 @@ func Of(certificate *x509.Certificate) Identity {
 	for _, uri := range certificate.URIs {
 		if query := uri.Query(); uri.Scheme == scheme && uri.Opaque == "rights" {
 			id.Generation, _ = strconv.ParseUint(query.Get("generation"), 10, 64) // 0 is older than any
-			id.All, id.Read, id.Write = query.Get("all") == "true", query["read"], query["write"]
+			id.All, id.Read, id.Write, id.For = query.Get("all") == "true", query["read"], query["write"], query["for"]
 		}
 	}
 	return id
@@ -151,6 +153,7 @@ func (id *Identity) Censors(r *pb.Request) bool {
 // Its lease may carry keys from an earlier certificate with other rights, and the
 // bounds of what a reset lost are anybody's keys.
 func (id *Identity) Censor(r *pb.Response) {
+	id.censorHistory(r)
 	if lease := r.GetLeaseTimeToLive(); lease != nil {
 		lease.Keys = slices.DeleteFunc(lease.Keys, func(key []byte) bool { return !id.MayRead(key, nil) })
 	}

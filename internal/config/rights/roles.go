@@ -106,7 +106,7 @@ func (id *Identity) Sum() uint64 {
 	if id.All {
 		sum = ^sum
 	}
-	return sumOf(sum, id.Read, id.Write)
+	return sumOf(sum, id.Read, id.Write, id.For)
 }
 
 func sumOf(sum uint64, lists ...[]string) uint64 {

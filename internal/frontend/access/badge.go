@@ -81,9 +81,12 @@ func (c *Caller) obey() error {
 		return nil
 	}
 	id, err := c.controller.Revocations().IdentityOf(b.credential)
-	switch {
+	switch gateway := c.controller.config.Gateway; {
 	case err == rights.ErrRevoked:
 		b.end(ErrRevoked)
+	case err == nil && gateway != nil && !gateway.SpeaksFor(b.Name):
+		err = fmt.Errorf("%w: %s may speak for %q, and not for %s", ErrOtherGateway, gateway.Name, gateway.For, b.Name)
+		b.end(err)
 	case err != nil || !id.Includes(&b.Identity):
 		b.end(errNarrowed)
 	case !b.Includes(&id):

@@ -32,6 +32,8 @@ type Config struct {
 	Limits Limits
 	// Authority is set if clients show certificates.
 	Authority *ecdsa.PublicKey
+	// Gateway is set in a gateway that has a certificate. Its clients get no more than the replicas would give it.
+	Gateway *rights.Identity
 	// Now is the time by which certificates expire. It defaults to this machine's.
 	Now func() time.Time
 	// Installed reads the list of revocations that is among the replica's credentials.
@@ -77,6 +79,8 @@ type Controller struct {
 	// storing guards stored and installed, and spreading lets one goroutine at a time replace the group's list.
 	storing, spreading sync.Mutex
 	stored             storedList
+	// vetting is held while a gateway's list is verified.
+	vetting sync.Mutex
 	// installed is the last list that was adopted from the credentials.
 	installed []byte
 	// looks counts the looks at the group's list, and looked is when the latest good one began.

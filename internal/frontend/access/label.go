@@ -19,19 +19,19 @@ func (c *Caller) send(to backend.Backend, request backend.Request, done func(bac
 		to.Submit(request, done)
 		return
 	}
-	wrapped, owner, sender := request.Wrapped, request.Owner, request.Sender
+	wrapped, owner, client, sender := request.Wrapped, request.Owner, request.Client, request.Sender
 	to.Submit(request, func(reply backend.Reply, err error) {
 		if !kvapi.WantsLabel(reply.Wrapped, wrapped) {
 			done(reply, err)
-		} else if labelled, err := c.labelled(wrapped, reply.Wrapped); err != nil {
+		} else if labelled, err := c.labelled(wrapped, reply.Wrapped, client, owner); err != nil {
 			done(backend.Reply{}, err)
 		} else {
-			to.Submit(backend.Request{Wrapped: labelled, Owner: owner, Admitted: true, Modest: c.Modest(), Sender: sender}, done)
+			to.Submit(backend.Request{Wrapped: labelled, Owner: owner, Client: client, Admitted: true, Modest: c.Modest(), Sender: sender}, done)
 		}
 	})
 }
 
-func (c *Caller) labelled(wrapped, refusal []byte) ([]byte, error) {
+func (c *Caller) labelled(wrapped, refusal []byte, client *backend.Client, owner kvapi.Owner) ([]byte, error) {
 	label := &pb.AuditLabel{Millis: time.Now().UnixMilli()}
 	if c.controller != nil && c.controller.config.Label != nil {
 		if label = c.controller.config.Label(); label == nil {
@@ -40,14 +40,13 @@ func (c *Caller) labelled(wrapped, refusal []byte) ([]byte, error) {
 	}
 	refused, _ := pb.UnwrapResponse(refusal, wrapped)
 	label.Index = refused.GetHeader().GetIndex()
-	if c.source.IsValid() {
-		label.Address = []byte(strings.TrimSuffix(c.source.String(), "/32"))
+	if client != nil && client.Source.IsValid() {
+		label.Address = []byte(strings.TrimSuffix(client.Source.String(), "/32"))
 	}
-	b := c.badge.Load()
-	if b != nil {
-		label.Name = []byte(b.Name)
+	if owner != 0 {
+		label.Name = []byte(client.Name)
 	}
-	if wrapped = kvapi.WithLabel(wrapped, label); !b.sound() {
+	if wrapped = kvapi.WithLabel(wrapped, label); owner != 0 && !owner.SameName(kvapi.OwnerOf(string(label.Name))) {
 		return nil, errCorrupt
 	}
 	return wrapped, nil

@@ -75,6 +75,7 @@ func (c *Caller) join(name string) {
 		}
 	}
 	c.principal.Store(joined)
+	c.client.Store(&backend.Client{Name: name, Source: c.source})
 }
 
 // findGreedy marks the principals that have made at least an eighth as many requests as the busiest. They
@@ -102,7 +103,11 @@ func (c *Caller) countRequest(request *backend.Request) {
 	if c.controller != nil {
 		principal := c.principal.Load()
 		principal.requested.Add(int64(1 + len(request.Wrapped)>>10))
-		c.controller.top.Count(principal.name, request)
+		name := principal.name
+		if request.Client != nil && request.Client.Name != "" {
+			name = request.Client.Name
+		}
+		c.controller.top.Count(name, request)
 	}
 }
 

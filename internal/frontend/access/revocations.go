@@ -224,9 +224,11 @@ func (ctl *Controller) sync(group backend.Backend) error {
 // look reads the group's list, and lets go of the requests that were held for that.
 func (ctl *Controller) look(group backend.Backend) error {
 	began, request := time.Now(), new(pb.RevocationsRequest)
-	if ctl.looks.Add(1)%looksPerRefresh == 1 {
+	whole := ctl.looks.Add(1)%looksPerRefresh == 1
+	if whole {
 		ctl.refresh()
-	} else {
+	}
+	if !whole || ctl.config.Gateway != nil { // whose link may be thin, and which the group's list does not depend on
 		request.Seen = ctl.lastStored().version
 	}
 	err := ctl.exchange(group, request)

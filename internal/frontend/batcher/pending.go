@@ -16,6 +16,8 @@ type pendingBatch struct {
 	others   int
 	readOnly bool
 	bytes    int
+	// settled counts the calls that Settle has ended, and answered those of them that had a reply.
+	settled, answered int
 	// gathered is when the batch's calls began to queue, and sent is when the batch left.
 	gathered, sent time.Time
 }

@@ -28,6 +28,9 @@ var (
 // Judge presents a client's seals, the newest first, and fails if replies that came with a later seal must not be sent.
 // A group that went back unawares soon passes the client's index again, so the client cannot tell by itself.
 func (s *Service) Judge(ctx context.Context, presented [][]byte, seenIndex int64, later []byte) error {
+	if remote, ok := s.backend.(backend.Remote); ok {
+		return remote.Judge(ctx, presented, seenIndex, later)
+	}
 	for _, shown := range presented {
 		s.backend.Present(shown)
 	}

@@ -53,6 +53,7 @@ type Broker struct {
 	OnLostRevision func(revision int64)
 
 	backend backend.Backend
+	remote  backend.Remote // nil in a replica
 	decode  func([]byte) (kvapi.Changes, error)
 	ask     func(context.Context, backend.Backend, *v1.Request) (_ *v1.Response, intact func() bool, _ error)
 	life    context.Context
@@ -111,6 +112,9 @@ func newBroker(source backend.Backend, decode func([]byte) (kvapi.Changes, error
 	}
 	b.life, b.stop = context.WithCancelCause(context.Background())
 	b.outage.ready, b.outage.life = source.Ready, b.life
+	if b.remote, _ = source.(backend.Remote); b.remote != nil {
+		b.outage.borne = gatewayOutageAfter
+	}
 	b.outage.end()
 	source.Follow(b.follow)
 	b.running.Go(b.dispatch)

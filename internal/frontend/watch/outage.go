@@ -13,11 +13,16 @@ import (
 // outageAfter outlasts an election, which should not cost clients their streams.
 const outageAfter = time.Second
 
+// gatewayOutageAfter outlasts the group's recovery from a blackout, during which no other gateway could do better.
+const gatewayOutageAfter = 30 * time.Second
+
 // outage finds out when the backend has not been ready for so long that clients
 // had better go elsewhere.
 type outage struct {
 	ready func() error
 	life  context.Context
+	// borne, if longer than outageAfter, is for how long the streams that are open stay so.
+	borne time.Duration
 
 	mutex sync.Mutex
 	// unready counts polls, not time, so a process that wakes from a pause gives
@@ -33,7 +38,7 @@ func (o *outage) poll() {
 	defer o.mutex.Unlock()
 	if o.unready += pollInterval; o.ready() == nil {
 		o.end()
-	} else if o.unready >= outageAfter {
+	} else if o.unready >= max(outageAfter, min(o.borne, gatewayOutageAfter)) {
 		o.begin()
 	}
 }
@@ -46,19 +51,21 @@ func (o *outage) end() {
 
 // current returns the context that ends with the next outage. It ends a past outage without waiting
 // for a poll, since a client may already have seen /readyz succeed.
-func (o *outage) current() context.Context {
+// It also reports whether new streams had better go elsewhere.
+func (o *outage) current() (_ context.Context, shut bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if o.serving.Err() != nil && o.ready() == nil {
+	if shut = o.serving.Err() != nil || o.unready >= outageAfter; shut && o.ready() == nil {
 		o.end()
+		shut = o.serving.Err() != nil
 	}
-	return o.serving
+	return o.serving, shut
 }
 
 // ends has the next outage cancel something, or the present one.
 func (o *outage) ends(cancel context.CancelCauseFunc, cause error) (detach func() bool) {
-	serving := o.current()
-	if serving.Err() != nil {
+	serving, shut := o.current()
+	if shut {
 		cancel(cause)
 	}
 	return context.AfterFunc(serving, func() { cancel(cause) })

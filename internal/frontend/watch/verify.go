@@ -117,6 +117,7 @@ func (s *Stream) audit() {
 	s.unaudited, s.reporting = 0, 0
 	for _, w := range s.watchers {
 		w.audit()
+		s.require(s.broker.marked(w.start, w.end))
 		if size += w.spec.size(); w.spec.Progress && w.compacted == 0 {
 			s.reporting++
 		}

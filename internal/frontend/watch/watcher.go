@@ -41,14 +41,19 @@ type watcher struct {
 	reportOwed bool
 }
 
-func newWatcher(s *Stream, spec Spec) *watcher {
-	w := &watcher{stream: s, spec: spec, start: string(spec.Key), end: string(spec.RangeEnd)}
-	switch w.end {
+func (spec *Spec) bounds() (start, end string) {
+	switch start, end = string(spec.Key), string(spec.RangeEnd); end {
 	case "":
-		w.end = w.start + "\x00"
+		end = start + "\x00"
 	case "\x00":
-		w.end = unbounded
+		end = unbounded
 	}
+	return start, end
+}
+
+func newWatcher(s *Stream, spec Spec) *watcher {
+	w := &watcher{stream: s, spec: spec}
+	w.start, w.end = spec.bounds()
 	w.owe(cmp.Or(spec.StartRevision, s.broker.index+1), s.broker.index+1)
 	return w
 }

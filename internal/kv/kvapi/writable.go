@@ -24,3 +24,13 @@ func (a Author) SplitWritable(request []byte) (list, wrapped []byte) {
 	}
 	return list, wrapped
 }
+
+// Prefixes decodes the list that SplitWritable returns.
+func Prefixes(list []byte) (prefixes []string) {
+	for in := (Reader{Rest: list}); in.More(); {
+		if prefix := in.Bytes(); !in.Broken {
+			prefixes = append(prefixes, string(prefix))
+		}
+	}
+	return prefixes
+}
