@@ -15,7 +15,7 @@ func (b Batch) Envelope(i int, now time.Time) (_ backend.Request, due time.Time)
 	if due = c.due; due.IsZero() {
 		due = now.Add(ReplyTimeout)
 	}
-	return backend.Request{Wrapped: c.wrapped, ReadOnly: b.ReadOnly, Renewal: c.renewal, Owner: c.owner, Client: c.client, Proof: c.proof, Sender: c.sender}, due
+	return backend.Request{Wrapped: c.wrapped, ReadOnly: b.ReadOnly, Renewal: c.renewal, Owner: c.owner, Client: c.client, Arrived: c.began, Proof: c.proof, Sender: c.sender}, due
 }
 
 // Settle ends one request of a pending batch. The batch is complete once each has been settled.
