@@ -140,6 +140,9 @@ func (c *call) readHeaders(h http.Header) error {
 	}
 	if wanted := h.Get(groupHeader); wanted == "" {
 		c.writer.Header()[groupDigestHeader] = digestField([]byte(group))
+		if c.backend.Ready() == nil {
+			c.writer.Header().Set("Keelhaul-Members", c.native.Addresses())
+		}
 	} else if wanted != group {
 		return errOtherGroup
 	}

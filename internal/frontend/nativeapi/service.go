@@ -10,6 +10,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"strings"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -50,6 +51,15 @@ func (s *Service) Group() string {
 		return group
 	}
 	return groupOf(s.backend)
+}
+
+// Addresses lists the members' client URLs, with commas. It spares a new client asking each endpoint for its group.
+func (s *Service) Addresses() string {
+	var urls []string
+	for _, member := range s.backend.Group().Members {
+		urls = append(urls, member.ClientURL)
+	}
+	return strings.Join(urls, ",")
 }
 
 // groupHeaders name the group. A client believes the first name for good, so a corrupt one must not get a good checksum.

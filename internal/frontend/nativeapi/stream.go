@@ -90,7 +90,9 @@ func (s *stream) open() {
 	if err := s.call.Caller().Err(); err != nil {
 		s.stop(err)
 	} else if s.serving.Err() == nil {
-		s.call.SendHeader(s.service.groupHeaders())
+		headers := s.service.groupHeaders()
+		headers.Set("keelhaul-members", s.service.Addresses())
+		s.call.SendHeader(headers)
 	}
 }
 

@@ -62,7 +62,8 @@ func (g *Group) Dial(ctx context.Context, address string) (net.Conn, error) {
 
 func start(replicas int, limits kv.Limits, security []*tls.Config, listen func(*Replica) net.Listener) *Group {
 	g := &Group{Backend: backendtest.New(limits)}
-	g.SetGroup(backend.Group{ID: rand.Uint64()})
+	group := backend.Group{ID: rand.Uint64()}
+	g.SetGroup(group)
 	for range replicas {
 		r := &Replica{Backend: g.Backend}
 		for _, config := range security {
@@ -73,7 +74,9 @@ func start(replicas int, limits kv.Limits, security []*tls.Config, listen func(*
 		r.broker = watch.NewBroker(r)
 		r.serve(listen(r))
 		g.Replicas = append(g.Replicas, r)
+		group.Members = append(group.Members, backend.Member{Seat: len(group.Members), ClientURL: "http://" + r.Address})
 	}
+	g.SetGroup(group)
 	return g
 }
 
