@@ -53,17 +53,18 @@ func (o *putOptions) put(r *run) error {
 		return err
 	}
 	key := r.args[0]
-	var conditions []client.Condition
-	if r.command.Flags().Changed("if-modified") {
-		conditions = append(conditions, client.Modified(client.Key(key), client.Equal, o.modified))
+	// These are the HTTP API's requests, so that either can repeat a producer's write.
+	op, guarded := client.Put(key, value).WithLease(lease), r.command.Flags().Changed("if-modified")
+	if guarded {
+		op = client.If(client.Modified(client.Key(key), client.Equal, o.modified)).Then(op).Else(client.Get(key).KeysOnly())
 	}
-	result, err := o.once.do(r, client.If(conditions...).Then(client.Put(key, value).WithLease(lease)).Else(client.Get(key).KeysOnly()))
+	result, err := o.once.do(r, op)
 	switch {
 	case err != nil:
 		return err
-	case !result.Succeeded && !result.Results[0].Found():
+	case guarded && !result.Succeeded && !result.Results[0].Found():
 		return fmt.Errorf("not written: there is no key %q; create it with --if-modified 0", key)
-	case !result.Succeeded:
+	case guarded && !result.Succeeded:
 		return fmt.Errorf("not written: %q was last written at index %d; read it again", key, result.Results[0].Entry().Modified)
 	}
 	return r.print(writtenBy(result), "OK (%v)", result.Stamp)
