@@ -21,6 +21,7 @@ type Config struct {
 	// Endpoints are the replicas' client addresses, as host:port or as URLs.
 	// List them all: the client fails over among these. Once the group's members
 	// have changed, it also learns their addresses from the replica that answers.
+	// It belongs to the group that most of them are of when it first connects.
 	Endpoints []string
 
 	// OnlyEndpoints keeps the client from learning addresses, which spares it
@@ -60,6 +61,8 @@ type Client struct {
 	shortcuts
 	config Config
 	dials  *dials
+	// Whoever has sent to counting takes the census.
+	counting chan struct{}
 
 	sequences    sequences
 	watchedLocks atomic.Int32
@@ -88,7 +91,7 @@ func New(config Config) (*Client, error) {
 	config.Timeout = cmp.Or(config.Timeout, 30*time.Second)
 	config.HedgeAfter = cmp.Or(config.HedgeAfter, 25*time.Millisecond)
 	config.MaxInFlight = cmp.Or(config.MaxInFlight, 16384)
-	addresses, secure, err := parseEndpoints(config.Endpoints)
+	addresses, secure, err := parseEndpoints(SplitEndpoints(config.Endpoints...))
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +99,8 @@ func New(config Config) (*Client, error) {
 		config.TLS = &tls.Config{MinVersion: tls.VersionTLS13}
 	}
 
-	c := &Client{config: config, replicas: newReplicas(addresses), dials: processDials}
+	config.Endpoints = addresses
+	c := &Client{config: config, replicas: newReplicas(addresses), dials: processDials, counting: make(chan struct{}, 1)}
 	if config.Dial != nil {
 		c.dials = newDials() // An address may mean anything to it.
 	}
@@ -106,14 +110,20 @@ func New(config Config) (*Client, error) {
 	return c, nil
 }
 
+// SplitEndpoints returns the endpoints in lists, as the clients of every language read them. Commas, spaces, tabs,
+// line ends, no-break spaces and byte order marks all part one from the next.
+func SplitEndpoints(lists ...string) []string {
+	return strings.FieldsFunc(strings.Join(lists, ","), func(r rune) bool { return strings.ContainsRune(", \t\r\n\u00a0\ufeff", r) })
+}
+
 func parseEndpoints(endpoints []string) (addresses []string, secure bool, err error) {
 	if len(endpoints) == 0 {
 		return nil, false, errors.New("keelhaul: no endpoints")
 	}
 	for _, endpoint := range endpoints {
-		address, https := strings.CutPrefix(strings.TrimSpace(endpoint), "https://")
+		address, https := strings.CutPrefix(endpoint, "https://")
 		address = strings.TrimSuffix(strings.TrimPrefix(address, "http://"), "/")
-		if _, port, err := net.SplitHostPort(address); err != nil || port == "" || strings.Contains(address, "/") {
+		if _, port, err := net.SplitHostPort(address); err != nil || port == "" || strings.ContainsFunc(address, func(r rune) bool { return r == '/' || r <= ' ' || r > '~' }) {
 			return nil, false, fmt.Errorf("keelhaul: endpoint %q is not host:port", endpoint)
 		}
 		if !slices.Contains(addresses, address) {

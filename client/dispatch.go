@@ -207,6 +207,9 @@ func (c *Client) giveUp(call *call, why error) {
 	}
 	c.calls.dropAll(call)
 	final := why == ErrClosed || why == ErrRevoked
+	if refusal := c.replicas.shutOut(time.Now()); refusal != nil && errors.Is(why, context.DeadlineExceeded) {
+		why, final = fmt.Errorf("%w (%w)", refusal, why), true
+	}
 	if trouble := c.troubleOf(call); trouble != nil && !final {
 		why = fmt.Errorf("%w (last from %w)", why, trouble)
 	}

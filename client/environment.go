@@ -3,7 +3,6 @@ package client
 import (
 	"errors"
 	"os"
-	"strings"
 )
 
 // ConfigFromEnvironment reads the variables that the command line reads: $KEELHAUL_ENDPOINTS,
@@ -13,7 +12,7 @@ func ConfigFromEnvironment() (config Config, err error) {
 	if endpoints == "" {
 		return config, errors.New("keelhaul: KEELHAUL_ENDPOINTS is not set")
 	}
-	config.Endpoints = strings.Split(endpoints, ",")
+	config.Endpoints = SplitEndpoints(endpoints)
 	authority, certificate, key := os.Getenv("KEELHAUL_CACERT"), os.Getenv("KEELHAUL_CERT"), os.Getenv("KEELHAUL_KEY")
 	if authority+certificate+key != "" {
 		config.TLS, err = LoadTLS(authority, certificate, key)

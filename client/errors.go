@@ -49,9 +49,12 @@ var (
 	ErrRevoked = errors.New("keelhaul: the client's certificate has been revoked")
 	// ErrTooManyWatches means that the client's name or host has as many watches as a replica allows.
 	ErrTooManyWatches = errors.New("keelhaul: too many watches")
-	// ErrOtherGroup ends a watch if most endpoints answer for another group than the one that the client
-	// met first. Stamps mean nothing there, so go on with a new Client.
-	ErrOtherGroup = errors.New("keelhaul: most endpoints now belong to another group")
+	// ErrOtherGroup means that the endpoints are of different groups, none of which has most of them, or that most
+	// are no longer of the one that the client met first. Stamps mean nothing in another, so go on with a new Client.
+	ErrOtherGroup = errors.New("keelhaul: endpoints belong to another group")
+	// ErrCertificate means that most endpoints refuse the client's certificate, or show one that it does not
+	// trust. A call ends with it when its time is up, having changed nothing. Later calls try again.
+	ErrCertificate = errors.New("keelhaul: a certificate is refused")
 
 	// ErrLeaseLapsed means that a lease has ended, or may have by now.
 	ErrLeaseLapsed = errors.New("keelhaul: lease may have lapsed")

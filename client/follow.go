@@ -56,6 +56,8 @@ type Follower struct {
 	seen    atomic.Pointer[sighting]
 	// latest is the stamp of the latest read, and deleted that of the latest deletion that a watch has shown.
 	latest, deleted atomic.Pointer[Stamp]
+	// refusal has ended a watch, and is for the reading goroutine to report.
+	refusal atomic.Pointer[error]
 
 	// The rest is the reading goroutine's.
 	told  *Entry
@@ -124,11 +126,14 @@ func (f *Follower) read(ctx context.Context) {
 		if err != nil {
 			f.options.OnError(err)
 		}
-		if errors.Is(err, ErrUnavailable) || errors.Is(err, ErrBusy) {
+		if errors.Is(err, ErrUnavailable) || errors.Is(err, ErrBusy) || errors.Is(err, ErrCertificate) {
 			pause = min(pause, time.Second)
 		}
 		select {
 		case <-f.due:
+			if refusal := f.refusal.Swap(nil); refusal != nil && !errors.Is(*refusal, ErrClosed) {
+				f.options.OnError(*refusal)
+			}
 		case <-time.After(pause - time.Since(asked)):
 		case <-ctx.Done():
 			return
@@ -206,9 +211,9 @@ func (f *Follower) watch(ctx context.Context, after Stamp) {
 	for ; ; after = *f.latest.Load() {
 		pause := time.Second
 		for change, err := range f.client.Watch(ctx, Key(f.key), after) {
-			if _, reset := errors.AsType[*EpochChange](err); err != nil && !reset && !errors.Is(err, ErrCompacted) {
-				pause = f.options.Refresh // It is refused, and the reads go on alone.
-				break
+			if _, reset := errors.AsType[*EpochChange](err); err != nil && !reset && !errors.Is(err, ErrCompacted) && ctx.Err() == nil {
+				f.refusal.Store(&err)
+				pause = min(f.options.Refresh, lasting)
 			}
 			if n := len(change.Events); n > 0 && change.Events[n-1].Deleted {
 				f.deleted.Store(&change.Stamp)

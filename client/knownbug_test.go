@@ -40,3 +40,17 @@ func TestKnownBugAClientWhoseFirstAnswerWasSlowStaysAtASlowHome(t *testing.T) {
 		knownbug.Shows(t, wrong)
 	})
 }
+
+func TestKnownBugANewClientJoinsAStrangerWhileItsGroupIsOutOfReach(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, ours *nativetest.Group) {
+		c, theirs := connectWithAStranger(t, ours)
+		ours.Set(faults{Paused: true})
+		do(t, c, Get("k"))
+		ours.Set(faults{})
+		var wrong error
+		if c.Group() == theirs.Group().ID {
+			wrong = errors.New("it has joined the group that has one endpoint of four")
+		}
+		knownbug.Shows(t, wrong)
+	})
+}

@@ -19,7 +19,8 @@ type replica struct {
 	rested   time.Time
 	trouble  error
 	// foreign is when it last named another group, unless any endpoint has named the client's since.
-	foreign time.Time
+	// refused is the same for a handshake that failed over a certificate.
+	foreign, refused time.Time
 }
 
 func (r *replica) available(now time.Time) bool { return !now.Before(r.rested) }
@@ -36,6 +37,7 @@ type replicas struct {
 	made, rebuffed uint64
 	// revoked is when that was last confirmed, or zero if there has been an answer since.
 	revoked time.Time
+	refusal refusal
 
 	// twin, if set, stands for one of the endpoints, and is in no rank. Its connection is for renewals to overtake on.
 	twin *replica
@@ -114,18 +116,6 @@ func (r *replicas) all() []*replica {
 
 func (r *replicas) firstRested() time.Time {
 	return slices.MinFunc(r.order, func(a, b *replica) int { return a.rested.Compare(b.rested) }).rested
-}
-
-// replacedSince reports whether most endpoints have named another group since a time. Fewer may be
-// mistakes in the list.
-func (r *replicas) replacedSince(since time.Time) bool {
-	foreign := 0
-	for _, one := range r.order {
-		if one.foreign.After(since) {
-			foreign++
-		}
-	}
-	return foreign > len(r.order)/2
 }
 
 // home returns the replica for the next call, or nil if all are resting.

@@ -32,7 +32,7 @@ const (
 	channelStreams = 16000
 )
 
-// open returns once the replica has shown that it serves this group.
+// open returns once the replica has shown that it serves.
 func (c *Client) open(connection *connection) (pb.Keelhaul_StreamClient, error) {
 	channel, err := c.joinChannel(connection)
 	if err != nil {
@@ -48,17 +48,23 @@ func (c *Client) open(connection *connection) (pb.Keelhaul_StreamClient, error) 
 		_, err := stream.Recv()
 		return nil, cmp.Or(err, errSilent)
 	}
-	return stream, c.checkHeaders(connection.replica, headers)
+	return stream, nil
 }
 
 // run connects, and then reads replies until the stream ends.
 func (c *Client) run(connection *connection) error {
 	var stream pb.Keelhaul_StreamClient
+	var began time.Time
 	err := c.inTurn(connection, func() (err error) {
+		began = time.Now()
 		stream, err = c.open(connection)
 		return err
 	})
 	if err != nil {
+		return err
+	}
+	headers, _ := stream.Header()
+	if err := c.checkHeaders(connection, headers, time.Since(began)); err != nil {
 		return err
 	}
 	close(connection.open)
@@ -231,11 +237,15 @@ func (c *Client) dialOptions(connection *connection) []grpc.DialOption {
 	return options
 }
 
-// checkHeaders checks the group that a stream's headers name.
-func (c *Client) checkHeaders(from *replica, headers metadata.MD) error {
+// checkHeaders checks the group that a stream's headers name, which took so long to come.
+func (c *Client) checkHeaders(from *connection, headers metadata.MD, took time.Duration) error {
 	group := strings.Join(headers["keelhaul-group"], "")
 	if strings.Join(headers["keelhaul-check"], "") != pb.GroupCheck(group) {
 		return errors.New("the group's name was damaged on its way")
 	}
-	return c.checkGroup(from, group)
+	members := strings.Split(strings.Join(headers["keelhaul-members"], ","), ",")
+	if err := c.findGroup(from.ctx, answer{from.replica.address, group, members}, took); err != nil {
+		return err
+	}
+	return c.checkGroup(from.replica, group)
 }

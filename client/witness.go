@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -10,7 +9,7 @@ import (
 
 // witness is what the client can testify to about its group.
 type witness struct {
-	// group is the id of the first group that it reached.
+	// group is the id of the group that most endpoints belonged to when it first reached one.
 	group  string
 	newest Stamp
 	// epochSeen is when the newest epoch was first seen. It opened no later.
@@ -90,13 +89,11 @@ func (c *Client) Group() uint64 {
 func (c *Client) checkGroup(from *replica, group string) error {
 	c.mutex.Lock()
 	defer c.unlock()
-	if c.witness.group = cmp.Or(c.witness.group, group); group != c.witness.group {
+	if group != c.witness.group {
 		from.foreign = time.Now()
 		return fmt.Errorf("it belongs to group %s, and another endpoint to group %s", group, c.witness.group)
 	}
-	for _, one := range c.replicas.order {
-		one.foreign = time.Time{}
-	}
+	c.replicas.admitted()
 	return nil
 }
 

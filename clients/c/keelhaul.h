@@ -83,7 +83,9 @@ void kh_poll(kh_client *client, int64_t ms);
 /* Why the last call failed, in words. */
 const char *kh_error(const kh_client *client);
 
-/* Why the last call was refused, such as "denied", "fenced" or "lease_ended". Empty if it was not. */
+/* Why the last call was refused, such as "denied", "fenced" or "lease_ended". Empty if it was not. It is "certificate"
+ * if most endpoints and the client cannot agree on TLS certificates, and "other_group" if the endpoints are of
+ * different groups, or most are no longer of the one that the client met first. */
 const char *kh_refusal(const kh_client *client);
 
 /* The newest stamp that the client has seen. */
@@ -184,6 +186,7 @@ typedef struct {
 
 /* Reports every change, once each and in order, through any outage. It begins with a snapshot. Another comes whenever
  * it cannot go on: it fell behind the group's history, or a new epoch may have lost what it has reported.
+ * It ends with an error if it is denied, or once most endpoints have shut the client out for 10 s.
  * It returns at once, with NULL if memory ran out. */
 kh_watcher *kh_watch(kh_client *client, const char *key, const kh_watch_options *options);
 void kh_unwatch(kh_watcher *watcher);

@@ -47,7 +47,7 @@ func adviceFor(err error) string {
 		return `See "keelhaul epochs", read the keys again, and start a new watch.`
 	}
 	// gRPC passes on a replica's TLS alert only as text.
-	if errors.Is(err, client.ErrUnavailable) && strings.Contains(err.Error(), "remote error: tls:") {
+	if (errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrCertificate)) && strings.Contains(err.Error(), "remote error: tls:") {
 		return `Nothing was changed. Give --cert and --key that the group trusts; the replica's log says under "refused-certificate" what is wrong.`
 	}
 	for _, known := range []struct {
@@ -57,6 +57,8 @@ func adviceFor(err error) string {
 		{context.Canceled, ""},
 		{backup.ErrDamaged, "Nothing was changed. Use another copy, or an earlier backup."},
 		{client.ErrUnavailable, `Nothing was changed. Check --endpoints and the TLS flags, and look at the group with "keelhaul status"; "keelhaul up" starts a local one.`},
+		{client.ErrCertificate, "Nothing was changed. Check --cacert, --cert and --key, the endpoints' host names, and this machine's clock."},
+		{client.ErrOtherGroup, "Nothing was changed. Give the endpoints of one group. If it has been rebuilt, run the command again."},
 		{client.ErrRevoked, `Get a new one with "keelhaul cert issue", where the group was made.`},
 		{client.ErrDenied, `"keelhaul cert list" and "keelhaul role list", where the group was made, show each client's rights.`},
 		{client.ErrLeaseNotFound, `It has run out, been revoked, or is another client's. Make another with "keelhaul lease grant".`},

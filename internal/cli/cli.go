@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"os/signal"
-	"strings"
 	"syscall"
 	"time"
 
@@ -85,6 +84,7 @@ func (r *run) connect() (err error) {
 			return fmt.Errorf("%w\nkeelhaul init puts ca.crt, client.crt and client.key in DIR/keys/client", err)
 		}
 	}
+	config.Endpoints = client.SplitEndpoints(config.Endpoints...)
 	r.config = config
 	r.Client, err = client.New(config)
 	return err
@@ -92,7 +92,7 @@ func (r *run) connect() (err error) {
 
 func defaultEndpoints() (endpoints []string) {
 	if list := os.Getenv("KEELHAUL_ENDPOINTS"); list != "" {
-		return strings.Split(list, ",")
+		return []string{list}
 	}
 	for seat := range 9 {
 		endpoints = append(endpoints, fmt.Sprintf("127.0.0.1:%d", 2379+10*seat))

@@ -130,4 +130,6 @@ func revokeLease(r *run, id client.LeaseID) error {
 	return r.print(result.Stamp, "OK (%v)", result.Stamp)
 }
 
-func unanswered(err error) bool { return errors.Is(err, client.ErrUnavailable) }
+func unanswered(err error) bool {
+	return errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrCertificate)
+}

@@ -125,8 +125,13 @@ func usageTable(heading string, rows []usageJSON) string {
 	return text.String()
 }
 
-// members returns the first answer of any endpoint.
+// members returns the first answer of any endpoint of the client's group, or of any at all if none serves.
 func (r *run) members() ([]*pb.Member, error) {
+	brief, cancel := context.WithTimeout(r.ctx, r.timeout/2)
+	defer cancel()
+	if _, _, err := r.Epochs(brief); errors.Is(err, client.ErrOtherGroup) {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(r.ctx, r.timeout)
 	defer cancel()
 	answers, failures := make(chan []*pb.Member, len(r.config.Endpoints)), make(chan error, len(r.config.Endpoints))
@@ -137,6 +142,8 @@ func (r *run) members() ([]*pb.Member, error) {
 			})
 			if err != nil {
 				failures <- fmt.Errorf("%w: %s: %s", client.ErrUnavailable, endpoint, status.Convert(err).Message())
+			} else if group := r.Group(); group != 0 && group != response.GroupId {
+				failures <- fmt.Errorf("%w: %s", client.ErrOtherGroup, endpoint)
 			} else {
 				answers <- response.Members
 			}
@@ -155,7 +162,7 @@ func (r *run) members() ([]*pb.Member, error) {
 
 // callReplica is for a call that must reach one replica, which the client's never need to.
 func callReplica[T any](r *run, endpoint string, call func(pb.KeelhaulClient) (*T, error)) (*T, error) {
-	address, secure := strings.CutPrefix(strings.Trim(endpoint, " /"), "https://")
+	address, secure := strings.CutPrefix(strings.TrimSuffix(endpoint, "/"), "https://")
 	security := insecure.NewCredentials()
 	if secure || r.config.TLS != nil {
 		security = credentials.NewTLS(r.config.TLS)

@@ -217,7 +217,7 @@ func TestRightsAreThoseOfTheLatestCertificate(t *testing.T) {
 		c.want("put mine/k v", "ok")
 		c.want("put theirs/k v", "refused denied")
 		c.want("watch theirs/", "ok")
-		c.hears("refused")
+		c.hears("refused denied")
 		s.keelhaul("cert", "renew", "rtu", "--dir", ".", "--write", "theirs/")
 		s.network.mend()
 		c.want("get theirs/k", "missing")

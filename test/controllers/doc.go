@@ -19,7 +19,7 @@
 //	lock NAME TTL wait|try|MS TOKEN       ! lost
 //	remaining                 the milliseconds of the latest lease or lock
 //	release                   ok
-//	watch PREFIX              ok          ! snapshot KEY=VALUE..., ! change KEY=VALUE... DELETED..., ! refused
+//	watch PREFIX              ok          ! snapshot KEY=VALUE..., ! change KEY=VALUE... DELETED..., ! refused CODE
 //	follow KEY FILE           ok          ! value VALUE, ! value missing
 //	known                     VALUE AGE_MS, VALUE undated, or nothing; "lost" may come first
 //	fork                      ok          A child takes the commands, until

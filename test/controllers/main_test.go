@@ -148,6 +148,7 @@ func (l line) String() string { return l.text + ";" }
 
 func (p *process) kill() {
 	p.Process.Kill()
+	p.input.Close() // which ends a child of its own
 	<-p.ended
 }
 

@@ -5,7 +5,6 @@ package controllers
 import (
 	"os"
 	"os/exec"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -57,16 +56,10 @@ func TestCReachesAGroupOfNineOverALinkWithSlowHandshakes(t *testing.T) {
 		if s.language != "c" {
 			s.Skip("the others time a handshake otherwise")
 		}
-		s.network.passOnly(func(p packet) bool {
-			const handshake = 22 // the type of a TLS record
-			if !p.isReply && p.bytes[0] == handshake {
-				s.network.mutex.Unlock()
-				time.Sleep(1300 * time.Millisecond)
-				s.network.mutex.Lock()
-			}
-			return true
-		})
-		c := s.drive(s.environment("client", slices.Repeat(s.network.endpoints, 3)), 10*time.Second)
+		const handshake = 22 // the type of a TLS record
+		s.network = startRelays(s.T, s.Endpoints()[0], 9)
+		s.network.delay(1300*time.Millisecond, func(p packet) bool { return !p.isReply && p.bytes[0] == handshake })
+		c := s.connect("client", 10*time.Second)
 		await(s.T, "an answer", func() bool { return c.ask("get k") == "missing" })
 	})
 }

@@ -112,6 +112,7 @@ type network struct {
 
 	mutex       sync.Mutex
 	fault       func(packet) (passes bool)
+	targets     []string // by endpoint
 	listeners   []net.Listener
 	connections []net.Conn
 	made        int
@@ -124,16 +125,21 @@ type packet struct {
 	bytes      []byte
 }
 
-func startNetwork(t *testing.T, replica string) *network {
-	n := new(network)
+func startNetwork(t *testing.T, replica string) *network { return startRelays(t, replica, 3) }
+
+func startRelays(t *testing.T, replica string, count int) *network {
+	n := &network{targets: slices.Repeat([]string{replica}, count)}
 	t.Cleanup(n.unplug)
-	for endpoint := range 3 {
+	for endpoint := range count {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		check(t, err)
 		n.endpoints, n.listeners = append(n.endpoints, listener.Addr().String()), append(n.listeners, listener)
 		go func() {
 			for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
-				far, err := net.Dial("tcp", replica)
+				n.mutex.Lock()
+				target := n.targets[endpoint]
+				n.mutex.Unlock()
+				far, err := net.Dial("tcp", target)
 				if err != nil {
 					near.Close()
 					continue
@@ -167,6 +173,28 @@ func (n *network) relay(from, to net.Conn, p packet) {
 			to.Write(buffer[:size])
 		}
 	}
+}
+
+// lead makes some endpoints lead to another address, and breaks every connection.
+func (n *network) lead(target string, endpoints ...int) {
+	n.mutex.Lock()
+	for _, endpoint := range endpoints {
+		n.targets[endpoint] = target
+	}
+	n.mutex.Unlock()
+	n.mend()
+}
+
+// delay holds up some packets, each by so long.
+func (n *network) delay(by time.Duration, applies func(packet) bool) {
+	n.passOnly(func(p packet) bool {
+		if applies(p) {
+			n.mutex.Unlock()
+			time.Sleep(by)
+			n.mutex.Lock()
+		}
+		return true
+	})
 }
 
 func (n *network) accepted() int {

@@ -10,6 +10,7 @@ enum {
     PATIENCE_MS = 1000,
     LOOK_UP_MS = 6000,         /* A resolver gives a dead name server 5 s. */
     STREAM_PATIENCE_MS = 1200, /* A replica that is in touch with its group says something twice a second. */
+    PROBE_PATIENCE_MS = 4000,  /* Nothing is known of the path yet, and to wait for one endpoint holds up no other. */
     SLOWEST_LINK = 64,         /* bytes a millisecond */
     MAX_UNTAKEN = 64 << 20,
     READ_AHEAD = 256 << 10, /* of a stream, if that holds a whole line */
@@ -27,7 +28,7 @@ kh_status khi_fail(struct outcome *outcome, kh_status status, const char *refusa
     return status;
 }
 
-static void keep_header(char **line, const char *name, const char *value) {
+void khi_keep_header(char **line, const char *name, const char *value) {
     size_t size = strlen(name) + strlen(value) + sizeof ": ";
     char *room = *value ? realloc(*line, size) : NULL;
     if (room)
@@ -42,7 +43,7 @@ void khi_observe(kh_client *client, kh_stamp stamp, const char *seal) {
     client->stamp = stamp;
     /* A seal with other bytes than base64's could spoil every request that shows it. */
     if (!seal[strspn(seal, "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/=")])
-        keep_header(&client->seal, "Keelhaul-Seal", seal);
+        khi_keep_header(&client->seal, "Keelhaul-Seal", seal);
 }
 
 /* ---- The life of a call ---- */
@@ -50,7 +51,9 @@ void khi_observe(kh_client *client, kh_stamp stamp, const char *seal) {
 void khi_start(struct call *call, kh_client *client, const char *name, cJSON *request, enum kind kind,
                int64_t timeout) {
     *call = (struct call){.state = RUNNING, .client = client, .name = name, .request = request, .kind = kind};
-    call->deadline = kind == STREAM ? KH_FOREVER : khi_now() + timeout;
+    call->deadline = kind == STREAM || kind == PROBE ? KH_FOREVER : khi_now() + timeout;
+    call->silences = client->silences;
+    strcpy(call->outcome.message, "timed out");
     call->next = client->calls;
     client->calls = call;
 }
@@ -82,11 +85,11 @@ void khi_clear(struct call *call) {
     cJSON_Delete(call->request);
     cJSON_Delete(call->reply);
     free(call->attempt.received);
+    free(call->refusers);
     *call = (struct call){0};
 }
 
-/* Ends a call with a refusal, or with "" for want of an answer. */
-static void fail_call(struct call *call, const char *refusal, const char *cause) {
+void khi_give_up(struct call *call, const char *refusal, const char *cause) {
     if (call->in_doubt)
         khi_fail(&call->outcome, KH_UNKNOWN, "", "the write may or may not apply: %s", cause);
     else if (*refusal)
@@ -96,32 +99,25 @@ static void fail_call(struct call *call, const char *refusal, const char *cause)
     end_call(call);
 }
 
-/* Doubles with each round of the replicas that a call has made, up to so many times. */
-static int64_t doubling(const struct call *call, size_t most) {
-    size_t rounds = call->failures / call->client->endpoints;
-    return INT64_C(1) << (rounds < most ? rounds : most);
+void khi_fail_at(struct call *call, size_t endpoint, enum failure failure, const char *cause) {
+    khi_fail(&call->outcome, KH_UNAVAILABLE, "", "%s", cause);
+    call->failure = failure;
+    if (call->kind == PROBE)
+        end_call(call);
+    else if (khi_move_on(call, endpoint, failure) && call->kind == STREAM)
+        khi_give_up(call, call->shut_out.refusal, call->shut_out.message);
 }
 
-enum failure {
-    LOST,     /* The replica may have run the request. */
-    DECLINED, /* It did not, and never will. */
-    BUSY,     /* Nor would another. */
-};
-
 static void fail_attempt(struct call *call, enum failure failure, const char *cause) {
-    kh_client *client = call->client;
+    char words[KH_ERROR_SIZE];
+    snprintf(words, sizeof words, "%s: %s", call->client->urls[call->attempt.endpoint], cause);
     end_attempt(call);
-    khi_fail(&call->outcome, KH_UNAVAILABLE, "", "%s: %s", client->urls[call->attempt.endpoint], cause);
-    if (failure != BUSY && client->home == call->attempt.endpoint)
-        client->home = (client->home + 1) % client->endpoints;
-    call->failures += failure == BUSY ? client->endpoints : 1;
-    if (failure == BUSY || call->failures % client->endpoints == 0)
-        call->retry_at = khi_now() + (15 + rand_r(&client->seed) % 16) * doubling(call, 5);
-
-    if (failure == LOST && call->attempt.sent && (call->kind == NUMBERED_WRITE || call->kind == PLAIN_WRITE))
+    khi_fail_at(call, call->attempt.endpoint, failure, words);
+    bool writes = call->kind == NUMBERED_WRITE || call->kind == PLAIN_WRITE;
+    if ((failure == LOST || failure == SILENT) && call->attempt.sent && writes)
         call->in_doubt = true;
     if (call->in_doubt && call->kind == PLAIN_WRITE)
-        fail_call(call, "", call->outcome.message);
+        khi_give_up(call, "", call->outcome.message);
 }
 
 void khi_retry(struct call *call, const char *cause) {
@@ -159,7 +155,7 @@ static int on_connected(void *arg, char *remote, char *local, int remote_port, i
     if (attempt->sent)
         return CURL_PREREQFUNC_ABORT;
     attempt->sent = true;
-    attempt->heard = khi_now();
+    attempt->heard = attempt->asked = khi_now();
     return CURL_PREREQFUNC_OK;
 }
 
@@ -168,17 +164,22 @@ static const char *header(const struct attempt *attempt, const char *name) {
     return curl_easy_header(attempt->transfer, name, 0, CURLH_HEADER, -1, &found) == CURLHE_OK ? found->value : "";
 }
 
+/* Returns NULL if the name is damaged. */
+static const char *proved_group(const struct attempt *attempt) {
+    char sum[DIGEST_TEXT_SIZE], unused[17];
+    const char *group = header(attempt, "Keelhaul-Group");
+    digest(group, strlen(group), sum, unused);
+    return !*group || !strcmp(sum, header(attempt, "Keelhaul-Group-Digest")) ? header(attempt, "Keelhaul-Group") : NULL;
+}
+
 /* Replicas of another group decline every request but those that set out before the first reply. */
 static bool from_first_group(struct call *call) {
-    const char *group = header(&call->attempt, "Keelhaul-Group");
     if (call->client->group)
-        return !strcmp(strchr(call->client->group, ' ') + 1, group);
-    char sum[DIGEST_TEXT_SIZE], unused[17];
-    digest(group, strlen(group), sum, unused);
-    if (*group && strcmp(sum, header(&call->attempt, "Keelhaul-Group-Digest")))
-        return false;
-    keep_header(&call->client->group, "Keelhaul-Group", group);
-    return true;
+        return !strcmp(strchr(call->client->group, ' ') + 1, header(&call->attempt, "Keelhaul-Group"));
+    const char *group = proved_group(&call->attempt);
+    if (group)
+        khi_keep_header(&call->client->group, "Keelhaul-Group", group);
+    return group != NULL;
 }
 
 static bool has_read_ahead(const struct call *call) {
@@ -192,7 +193,7 @@ static size_t on_received(char *bytes, size_t one, size_t size, void *arg) {
     struct attempt *attempt = &call->attempt;
     long status = 0;
     curl_easy_getinfo(attempt->transfer, CURLINFO_RESPONSE_CODE, &status);
-    if (status == 200 && !attempt->received && !from_first_group(call))
+    if (status == 200 && !attempt->received && call->kind != PROBE && !from_first_group(call))
         return 0;
     if ((attempt->paused = has_read_ahead(call)))
         return CURL_WRITEFUNC_PAUSE;
@@ -213,6 +214,7 @@ static size_t on_received(char *bytes, size_t one, size_t size, void *arg) {
     grown[attempt->size] = '\0';
     attempt->received = grown;
     attempt->heard = khi_now();
+    attempt->answered = attempt->answered ? attempt->answered : attempt->heard;
     attempt->status = status;
     return size;
 }
@@ -231,7 +233,7 @@ static bool send_body(struct call *call, const char *body) {
     snprintf(url, sizeof url, "%s/keelhaul/v1/%s", client->urls[attempt->endpoint], call->name);
     digest(body, strlen(body), sum, attempt->tie);
     snprintf(sum_line, sizeof sum_line, "Content-Digest: %s", sum);
-    attempt->allowance = (int64_t)strlen(body) / SLOWEST_LINK;
+    attempt->length = (int64_t)strlen(body);
     attempt->transfer = curl_easy_init();
 
 #define SET(option, value) (curl_easy_setopt(attempt->transfer, CURLOPT_##option, value) == CURLE_OK)
@@ -241,8 +243,10 @@ static bool send_body(struct call *call, const char *body) {
     ok = ok && SET(HTTP_VERSION, (long)CURL_HTTP_VERSION_1_1) && SET(PROXY, "") && SET(NOSIGNAL, 1L);
     /* A resumed session would keep a certificate that has been renewed. */
     ok = ok && SET(SSLCERT, client->cert) && SET(SSLKEY, client->key) && SET(SSL_SESSIONID_CACHE, 0L);
+    ok = ok && SET(KEYPASSWD, "");  /* or OpenSSL would ask the terminal */
     ok = ok && SET(QUICK_EXIT, 1L); /* or to end an attempt would wait for its look-up */
-    ok = ok && SET(FRESH_CONNECT, (long)call->connects_anew);
+    ok = ok && SET(FRESH_CONNECT, (long)call->connects_anew) &&
+         SET(FORBID_REUSE, (long)(attempt->endpoint != client->home));
     ok = ok && (!client->ca || (SET(CAINFO, client->ca) && SET(CAPATH, (char *)NULL)));
     ok = ok && SET(PREREQFUNCTION, on_connected) && SET(PREREQDATA, (void *)attempt);
     ok = ok && SET(SOCKOPTFUNCTION, khi_note_socket) && SET(SOCKOPTDATA, (void *)client);
@@ -255,11 +259,12 @@ static bool send_body(struct call *call, const char *body) {
 static void begin_attempt(struct call *call, int64_t now) {
     kh_client *client = call->client;
     free(call->attempt.received);
-    call->attempt = (struct attempt){.endpoint = client->home, .seen = client->stamp, .began = now, .heard = now};
+    size_t endpoint = call->kind == PROBE ? call->attempt.endpoint : client->home;
+    call->attempt = (struct attempt){.endpoint = endpoint, .seen = client->stamp, .began = now, .heard = now};
     call->request = khi_with_stamp(call->request, "seen", client->stamp);
     char *body = cJSON_PrintUnformatted(call->request);
     if (!body || !send_body(call, body))
-        fail_call(call, "", "out of memory");
+        khi_give_up(call, "", "out of memory");
     cJSON_free(body);
 }
 
@@ -284,18 +289,24 @@ static const char *check_reply(struct call *call) {
 
 /* Only damage can make a path or a method wrong. */
 static bool declined(const cJSON *reply) {
-    static const char *const errors[] = {"unavailable", "behind", "busy", "other_group", "no_such_call", "not_post"};
+    static const char *const errors[] = {"unavailable", "behind", "busy", "no_such_call", "not_post"};
     for (size_t i = 0; i < sizeof errors / sizeof *errors; i++)
         if (khi_is(reply, "error", errors[i]))
             return true;
     return khi_is(reply, "field", "Content-Digest");
 }
 
+static int64_t asked_wait(const struct call *call) { return (int64_t)khi_number(call->request, "wait_ms"); }
+
 /* A reply is judged by its error, since no checksum covers its status. */
 static void take_reply(struct call *call) {
     kh_client *client = call->client;
     const cJSON *reply = call->reply;
     const char *message = khi_text(reply, "message");
+    if (khi_is(reply, "error", "other_group")) {
+        fail_attempt(call, OTHER_GROUP, "it belongs to another group than the one that this client met first");
+        return;
+    }
     if (declined(reply)) {
         fail_attempt(call, khi_is(reply, "error", "busy") ? BUSY : DECLINED, message);
         return;
@@ -307,62 +318,74 @@ static void take_reply(struct call *call) {
         fail_attempt(call, DECLINED, message);
         return;
     }
+    if (khi_is(reply, "error", "revoked") && call->kind == STREAM) {
+        fail_attempt(call, REVOKED, message);
+        return;
+    }
     if (khi_is(reply, "error", "unknown") || khi_is(reply, "error", "internal")) {
         fail_attempt(call, LOST, message);
         return;
     }
+    bool telling = asked_wait(call) == 0 && call->attempt.length / SLOWEST_LINK < PATIENCE_MS;
+    khi_answered(call, telling ? call->attempt.answered - call->attempt.asked : -1);
     khi_observe(client, khi_stamp(reply), header(&call->attempt, "Keelhaul-Seal"));
     if (khi_field(reply, "error")) {
-        fail_call(call, khi_text(reply, "error"), message);
+        khi_give_up(call, khi_text(reply, "error"), message);
         return;
     }
     call->outcome = (struct outcome){.status = KH_OK};
     end_call(call);
 }
 
+static void take_answer(struct call *probe) {
+    const char *group = proved_group(&probe->attempt);
+    if (!group || !khi_take_answer(probe, group, header(&probe->attempt, "Keelhaul-Members"))) {
+        fail_attempt(probe, LOST, "it names no group");
+        return;
+    }
+    khi_answered(probe, probe->attempt.answered - probe->attempt.asked);
+    end_call(probe);
+}
+
 static void finish_attempt(struct call *call, CURLcode code) {
     const char *trouble;
-    if (code == CURLE_OK)
-        trouble = check_reply(call);
-    else if (code == CURLE_ABORTED_BY_CALLBACK)
-        trouble = "the connection closed without a reply";
-    else
-        trouble = *call->attempt.trouble ? call->attempt.trouble : curl_easy_strerror(code);
-    if (trouble)
+    if (code != CURLE_OK)
+        fail_attempt(call, khi_explain(call, code), call->attempt.trouble);
+    else if ((trouble = check_reply(call)))
         fail_attempt(call, LOST, trouble);
+    else if (call->kind == PROBE)
+        take_answer(call);
     else
         take_reply(call);
 }
 
-static curl_off_t microseconds_to(const struct call *call, CURLINFO step) {
-    curl_off_t taken = 0;
-    curl_easy_getinfo(call->attempt.transfer, step, &taken);
-    return taken;
-}
-
-/* How much longer than its patience an attempt may take to connect. Its look-up is timed apart. */
-static int64_t time_to_connect(const struct call *call) {
-    curl_off_t looked_up = microseconds_to(call, CURLINFO_NAMELOOKUP_TIME_T);
-    /* Once a majority has been too slow, the link is to blame. */
-    size_t majorities = call->client->slow_handshakes / (call->client->endpoints / 2 + 1);
-    return (looked_up ? looked_up / 1000 : LOOK_UP_MS) + PATIENCE_MS * khi_min((int64_t)majorities, 2);
+/* A look-up is timed apart. */
+static int64_t time_to_look_up(const struct attempt *attempt) {
+    curl_off_t microseconds = 0;
+    curl_easy_getinfo(attempt->transfer, CURLINFO_NAMELOOKUP_TIME_T, &microseconds);
+    return microseconds ? microseconds / 1000 : LOOK_UP_MS;
 }
 
 static bool silent_too_long(const struct call *call, int64_t now) {
-    if (call->kind == PLAIN_WRITE && call->attempt.sent)
+    const struct attempt *attempt = &call->attempt;
+    if (call->kind == PLAIN_WRITE && attempt->sent)
         return false; /* It cannot go elsewhere, so it may as well wait. */
-    if (call->attempt.paused)
+    if (attempt->paused)
         return false;
-    int64_t patience = (call->kind == STREAM ? STREAM_PATIENCE_MS : PATIENCE_MS) + call->attempt.allowance;
-    int64_t connecting = call->attempt.sent ? 0 : time_to_connect(call);
-    return now - call->attempt.heard >= patience * doubling(call, 3) + connecting;
+    int64_t at_first = call->kind == STREAM  ? STREAM_PATIENCE_MS
+                       : call->kind == PROBE ? PROBE_PATIENCE_MS
+                                             : PATIENCE_MS;
+    int64_t apart = attempt->sent ? asked_wait(call) : time_to_look_up(attempt);
+    return now - attempt->heard >= khi_patience(call, at_first + attempt->length / SLOWEST_LINK) + apart;
 }
 
 void khi_drive_calls(kh_client *client, int wait_ms) {
     khi_part_from_parent(client);
+    bool has_group = khi_find_group(client);
     int64_t now = khi_now();
     for (struct call *call = client->calls; call; call = call->next) {
-        if (!call->attempt.transfer && call->retry_at <= now && now < call->deadline)
+        if (!call->attempt.transfer && (has_group || call->kind == PROBE) && call->retry_at <= now &&
+            now < call->deadline)
             begin_attempt(call, now);
         if (call->attempt.transfer && call->attempt.paused && !has_read_ahead(call)) {
             call->attempt.paused = false;
@@ -379,19 +402,15 @@ void khi_drive_calls(kh_client *client, int wait_ms) {
     for (CURLMsg *ended; (ended = curl_multi_info_read(client->transfers, &count));) {
         char *call;
         curl_easy_getinfo(ended->easy_handle, CURLINFO_PRIVATE, &call);
-        curl_off_t handshake = microseconds_to((void *)call, CURLINFO_APPCONNECT_TIME_T);
-        if (handshake > 0 && handshake / 1000 < PATIENCE_MS)
-            client->slow_handshakes = 0;
         finish_attempt((void *)call, ended->data.result);
     }
 
     for (struct call *call = client->calls; call; call = call->next) {
-        if (call->attempt.transfer && (now >= call->deadline || silent_too_long(call, now))) {
-            if (!call->attempt.sent)
-                client->slow_handshakes++;
-            fail_attempt(call, LOST, "timed out");
-        }
-        if (call->state == RUNNING && now >= call->deadline)
-            fail_call(call, "", call->outcome.message);
+        if (call->attempt.transfer && (now >= call->deadline || silent_too_long(call, now)))
+            fail_attempt(call, SILENT, "timed out");
+        if (call->state == RUNNING && now >= call->deadline && call->shut_out_since)
+            khi_give_up(call, call->shut_out.refusal, call->shut_out.message);
+        else if (call->state == RUNNING && now >= call->deadline)
+            khi_give_up(call, "", call->outcome.message);
     }
 }

@@ -1,14 +1,12 @@
-#include <errno.h>
 #include <openssl/rand.h>
 #include <stdlib.h>
 #include <string.h>
 #include <time.h>
-#include <unistd.h>
 
 #include "internal.h"
 
 /* Timers are looked at so often, which is a small share of the margin that the shortest lease has. */
-enum { TICK_MS = 20, DEFAULT_TIMEOUT_MS = 10000, MAX_ADDRESS = 300 };
+enum { TICK_MS = 20, DEFAULT_TIMEOUT_MS = 10000 };
 
 int64_t khi_now(void) {
     struct timespec now;
@@ -114,57 +112,12 @@ kh_stamp kh_newest_stamp(const kh_client *client) { return client->stamp; }
 
 /* ---- Opening and closing. What fails without a word in `error` has run out of memory. ---- */
 
-static bool take_file(char **kept, const char *path, const char *variable, char *error) {
-    if (!path && variable)
-        path = getenv(variable);
-    if (!path || !*path)
-        return true;
-    if (access(path, R_OK) != 0) {
-        snprintf(error, KH_ERROR_SIZE, "cannot read %s: %s", path, strerror(errno));
-        return false;
-    }
-    return (*kept = strdup(path)) != NULL;
-}
-
-static bool take_endpoint(kh_client *client, const char *endpoint, bool secure, char *error) {
-    const char *address = endpoint;
-    if (!strncmp(address, "http://", 7) || !strncmp(address, "https://", 8))
-        address = strchr(address, '/') + 2;
-    const char *colon = strrchr(address, ':'), *end = address + strcspn(address, "/");
-    size_t digits = colon ? strspn(colon + 1, "0123456789") : 0;
-    if (digits == 0 || colon == address || colon + 1 + digits != end || strlen(end) > 1 ||
-        end - address > MAX_ADDRESS) {
-        snprintf(error, KH_ERROR_SIZE, "endpoint \"%s\" is not host:port", endpoint);
-        return false;
-    }
-    char url[MAX_ADDRESS + sizeof "https://"];
-    snprintf(url, sizeof url, "%s://%.*s", secure ? "https" : "http", (int)(end - address), address);
-    return (client->urls[client->endpoints++] = strdup(url)) != NULL;
-}
-
-static bool take_endpoints(kh_client *client, const char *endpoints, char *error) {
-    static const char separators[] = ", \t\r\n";
-    if (!endpoints || !endpoints[strspn(endpoints, separators)]) {
-        snprintf(error, KH_ERROR_SIZE, "give endpoints, or set KEELHAUL_ENDPOINTS");
-        return false;
-    }
-    bool secure = client->ca || client->cert || client->key || strstr(endpoints, "https://");
-    char *copy = strdup(endpoints), *rest;
-    client->urls = calloc(strlen(endpoints) / 2 + 1, sizeof *client->urls);
-    bool ok = copy && client->urls;
-    for (char *from = copy, *one; ok && (one = strtok_r(from, separators, &rest)); from = NULL)
-        ok = take_endpoint(client, one, secure, error);
-    free(copy);
-    return ok;
-}
-
 static bool configure(kh_client *client, const kh_config *config, char *error) {
     bool given = config->endpoints != NULL;
     client->timeout = config->timeout_ms > 0 ? config->timeout_ms : DEFAULT_TIMEOUT_MS;
-    return take_file(&client->ca, config->ca, given ? NULL : "KEELHAUL_CACERT", error) &&
-           take_file(&client->cert, config->cert, given ? NULL : "KEELHAUL_CERT", error) &&
-           take_file(&client->key, config->key, given ? NULL : "KEELHAUL_KEY", error) &&
-           take_endpoints(client, given ? config->endpoints : getenv("KEELHAUL_ENDPOINTS"), error) &&
+    client->last_wait = KH_FOREVER;
+    return khi_take_files(client, config, error) &&
+           khi_take_endpoints(client, given ? config->endpoints : getenv("KEELHAUL_ENDPOINTS"), error) &&
            (!config->producer || (client->producer = strdup(config->producer))) &&
            (!config->on_epoch || khi_announce_epochs(client, config)) && khi_open_transfers(client);
 }
@@ -194,6 +147,7 @@ void kh_close(kh_client *client) {
         khi_part_from_parent(client);
     while (client->tasks)
         free_task(&client->tasks);
+    khi_end_census(client);
     curl_multi_cleanup(client->transfers);
     curl_global_cleanup();
     for (size_t i = 0; i < client->endpoints; i++)

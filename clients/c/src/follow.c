@@ -17,6 +17,7 @@ enum {
     DEFAULT_REFRESH_MS = 10000,
     SAVE_EVERY_MS = 600000, /* for a value that has not changed, to spare flash memory */
     REST_MS = 1000,         /* between any two saves, since each holds up the whole program */
+    WATCH_AGAIN_MS = 10000, /* after a refusal */
     MAX_FILE = 4 << 20,
     HEAD_SIZE = 96,
 };
@@ -135,9 +136,11 @@ static void load(kh_follower *follower) {
 
 static void on_news(void *arg, const kh_change *change) {
     kh_follower *follower = arg;
-    if (change->error) { /* The reads meet the same refusal, and tell of it. */
+    if (change->error) {
+        follower->read_at = khi_min(follower->read_at, khi_now() + WATCH_AGAIN_MS);
         kh_unwatch(follower->watcher);
         follower->watcher = NULL;
+        complain(follower, follower->key, change->error);
     } else {
         follower->read_at = 0;
         if (change->count > 0 && !change->entries[change->count - 1].value)

@@ -2,6 +2,9 @@
  *
  *   client.c   configuration, and the loop that drives calls and tasks
  *   call.c     getting one request answered: checksums, failover and rising stamps
+ *   route.c    where a call goes next, how long it waits there, and when a refusal has become the group's
+ *   endpoints.c  their list, and the one group that it stands for
+ *   tls.c      the client's files, and what a failed handshake means
  *   process.c  what a fork leaves to the child
  *   json.c     the API's numbers and bytes
  *   keys.c     reads and writes
@@ -17,8 +20,21 @@
 
 #pragma GCC visibility push(hidden)
 
-/* What a second copy of a request would do. A stream is harmless too, and has no deadline. */
-enum kind { HARMLESS, NUMBERED_WRITE, PLAIN_WRITE, STREAM };
+/* What a second copy of a request would do. A stream is harmless too, and has no deadline. A probe asks one endpoint,
+ * once, for its group. */
+enum kind { HARMLESS, NUMBERED_WRITE, PLAIN_WRITE, STREAM, PROBE };
+
+enum failure {
+    LOST,     /* The replica may have run the request. */
+    SILENT,   /* The same, after a timeout. */
+    UNSENT,   /* It cannot have had all of it. */
+    DECLINED, /* It did not run it, and never will. */
+    BUSY,     /* Nor would another. */
+    /* It will not deal with this client. If most say so, that is the group's refusal. */
+    CERTIFICATE,
+    REVOKED,
+    OTHER_GROUP,
+};
 
 struct outcome {
     kh_status status;
@@ -33,7 +49,8 @@ struct attempt {
     kh_stamp seen;
     char tie[17]; /* by which a reply names the request */
     bool sent;
-    int64_t began, heard, allowance;
+    int64_t began, heard, asked, answered; /* `asked` is when it was sent, and `answered` when a reply began. */
+    int64_t length;                        /* of the body */
     long status;
     char *received; /* of which a watch has taken the first `taken` bytes, in so many `lines` */
     size_t size, taken;
@@ -53,7 +70,11 @@ struct call {
     enum kind kind;
     bool in_doubt; /* a copy of a write may apply */
     bool connects_anew;
-    size_t failures;
+    size_t failures, silences;
+    enum failure failure;    /* the latest */
+    bool *refusers;          /* by endpoint, or NULL */
+    int64_t shut_out_since;  /* by most of them, or zero */
+    struct outcome shut_out; /* in their latest words */
     int64_t deadline, retry_at;
     struct attempt attempt;
     struct outcome outcome;
@@ -74,7 +95,9 @@ struct task {
 struct kh_client {
     char **urls;
     size_t endpoints, home; /* Home gets every request, until it fails one. */
-    size_t slow_handshakes; /* that have timed out since one was quick */
+    size_t silences;        /* attempts that have timed out since the last answer */
+    int64_t usual_wait, last_wait;
+    struct census *census; /* while one is under way */
     char *ca, *cert, *key, *producer;
     uint64_t known_sequence;
     /* A program may ask for its sequence and not go back, so this holds until a write goes back, or is refused. */
@@ -119,6 +142,11 @@ kh_status khi_ask(kh_client *client, const char *name, cJSON *request, enum kind
 /* It takes the request. */
 void khi_start(struct call *call, kh_client *client, const char *name, cJSON *request, enum kind kind, int64_t timeout);
 void khi_clear(struct call *call);
+/* Ends a call with a refusal, or with "" for want of an answer. */
+void khi_give_up(struct call *call, const char *refusal, const char *cause);
+/* Makes a call do without an endpoint for now. The cause names that. */
+void khi_fail_at(struct call *call, size_t endpoint, enum failure failure, const char *cause);
+void khi_keep_header(char **line, const char *name, const char *value);
 /* Gives up on the present attempt. */
 void khi_retry(struct call *call, const char *cause);
 /* Gives up on an attempt that is the parent process's, without touching it. */
@@ -128,6 +156,28 @@ void khi_drive_calls(kh_client *client, int wait_ms);
 void khi_observe(kh_client *client, kh_stamp stamp, const char *seal);
 __attribute__((format(printf, 4, 5))) kh_status khi_fail(struct outcome *outcome, kh_status status, const char *refusal,
                                                          const char *format, ...);
+
+/* route.c */
+
+int64_t khi_patience(const struct call *call, int64_t at_first);
+/* Give the wait only if it was for the path and the group alone, and else -1. */
+void khi_answered(struct call *call, int64_t waited);
+/* Returns whether a refusal by most endpoints has now lasted. */
+bool khi_move_on(struct call *call, size_t endpoint, enum failure failure);
+
+/* endpoints.c */
+
+bool khi_take_endpoints(kh_client *client, const char *endpoints, char *error);
+/* Goes on finding out which group the client belongs to. Returns whether calls may be sent. */
+bool khi_find_group(kh_client *client);
+bool khi_take_answer(struct call *probe, const char *group, const char *members);
+void khi_end_census(kh_client *client);
+
+/* tls.c */
+
+bool khi_take_files(kh_client *client, const kh_config *config, char *error);
+/* Says what libcurl's failure of an attempt means, and may reword its trouble. */
+enum failure khi_explain(struct call *call, CURLcode code);
 
 /* process.c */
 

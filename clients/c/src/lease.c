@@ -3,7 +3,7 @@
 
 #include "internal.h"
 
-enum { LOCK_POLL_MS = 500 }; /* well within the patience of an attempt */
+enum { LOCK_POLL_MS = 500 };
 
 struct kh_lease {
     struct task task; /* Its call is a renewal. */

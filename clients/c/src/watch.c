@@ -55,7 +55,7 @@ static bool take_line(kh_watcher *watcher, const cJSON *line) {
         return false;
     if (!gather_entries(watcher, khi_field(line, change.snapshot ? "entries" : "events")))
         return false;
-    watcher->task.call.failures = 0;
+    khi_answered(&watcher->task.call, -1);
     if (khi_flag(line, "more"))
         return true;
 

@@ -45,8 +45,8 @@ def event_like(inherited: threading.Event) -> threading.Event:
     return event
 
 
-def start(work: Callable[[], None]) -> None:
-    threading.Thread(target=work, name=f"keelhaul {work.__qualname__}", daemon=True).start()
+def start(work: Callable[P, None], *args: P.args, **kwargs: P.kwargs) -> None:
+    threading.Thread(target=work, args=args, kwargs=kwargs, name=f"keelhaul {work.__qualname__}", daemon=True).start()
 
 
 def call_back(callback: Callable[P, object] | None, *args: P.args, **kwargs: P.kwargs) -> None:

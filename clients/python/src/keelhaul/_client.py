@@ -9,7 +9,8 @@ from ._epochs import Announcer, EpochChange
 from ._errors import Refused
 from ._follow import Follower
 from ._lease import Lease, Lock
-from ._transport import Credentials, File, Kind, Transport
+from ._tls import Credentials, File
+from ._transport import Kind, Transport
 from ._values import Change, Entry, Json, Result, Stamp, bytes_field, entry_of, stamp_of
 from ._watch import watch
 
@@ -57,8 +58,6 @@ class Client:
             ca = ca or os.environ.get("KEELHAUL_CACERT")
             cert = cert or os.environ.get("KEELHAUL_CERT")
             key = key or os.environ.get("KEELHAUL_KEY")
-        if isinstance(endpoints, str):
-            endpoints = endpoints.split(",")
         self._transport = Transport(endpoints, Credentials(ca or None, cert or None, key or None), timeout)
         self._producer = producer
         self._known_sequence = 0
@@ -165,6 +164,8 @@ class Client:
 
         It begins with a snapshot, unless it is to go on `after` a stamp. Another snapshot comes whenever it cannot go
         on: it fell behind the group's history, or a new epoch may have lost what it has yielded.
+
+        It raises `Refused` if it is "denied", or once most endpoints have shut the client out for 10 s.
         """
         span = bytes_field("prefix" if prefix else "key", key)
         return watch(self._transport, span, after or Stamp())

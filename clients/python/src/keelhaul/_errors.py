@@ -6,7 +6,11 @@ class Error(Exception):
 
 
 class Refused(Error):
-    """The answer is no, and nothing changed. `code` says why, as in "denied", "fenced" or "lease_ended"."""
+    """The answer is no, and nothing changed. `code` says why, as in "denied", "fenced" or "lease_ended".
+
+    It is "certificate" if most endpoints and the client cannot agree on TLS certificates, and "other_group" if the
+    endpoints are of different groups, or most are no longer of the one that the client met first.
+    """
 
     def __init__(self, code: str, message: str) -> None:
         super().__init__(code, message)

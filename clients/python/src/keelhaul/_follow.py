@@ -10,7 +10,6 @@ import threading
 import time
 import zlib
 from collections.abc import Callable
-from contextlib import suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -21,6 +20,7 @@ from ._transport import Transport
 from ._values import Json, Stamp, bytes_field, bytes_of, stamp_of, to_bytes
 from ._watch import watch
 
+WATCH_AGAIN = 10  # seconds after a refusal
 SAVE_EVERY = 600  # seconds between saves of a value that has not changed, to spare flash memory
 
 
@@ -104,13 +104,15 @@ class Follower(Inheritable):
         def outdated() -> bool:
             return not self._open or after != self._watch_after
 
-        with suppress(Error):  # The reads meet the same refusal, and log it.
+        try:
             for change in watch(self._transport, self._span, after, outdated):
                 if change.deleted:
                     self._deleted = change.stamp
                 self._due.set()
-        if not outdated():
-            wait(self._closed, self._refresh)
+        except Error as error:
+            if not outdated():
+                log.warning("following %r: %s", self._key, error)
+                wait(self._closed, min(self._refresh, WATCH_AGAIN))
 
     def _is_lost(self, seen: Sighting, missing: Stamp) -> bool:
         """Whether a key that is now missing may have gone without a deletion. If so, have the watch look for one."""

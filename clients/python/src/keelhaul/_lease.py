@@ -13,7 +13,7 @@ from ._values import Json, bytes_field, bytes_of
 
 # Replicas start their timers after a renewal was sent. This allows for their clocks running 5% fast.
 SURE_SHARE = 0.95
-LOCK_POLL = 0.5  # seconds, well within the patience of an attempt
+LOCK_POLL = 0.5  # seconds
 
 AnyLease = TypeVar("AnyLease", bound="Lease")
 

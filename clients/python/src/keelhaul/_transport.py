@@ -15,40 +15,28 @@ import threading
 import weakref
 from collections.abc import Callable, Sequence
 from concurrent import futures
-from dataclasses import dataclass
+from contextlib import suppress
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
-from urllib.parse import urlsplit
 
 from ._background import Inheritable, event_like, now, start, wait
+from ._endpoints import Answer, Census, addresses_of
 from ._errors import Refused, Unavailable, UnknownOutcome
+from ._route import TROUBLES, Busy, Damaged, Declined, Pace, Route, ShutOut
+from ._tls import Credentials, explained
 from ._values import Json, Stamp, stamp_field, stamp_of
-
-File = str | os.PathLike[str]
 
 MAX_REQUEST = 4 << 20
 SLOWEST_LINK = 64 << 10  # bytes a second
 # Silence after a larger request may be that of a thin link. So a small one first finds a replica that answers.
 LARGE_REQUEST = SLOWEST_LINK
+CENSUS_PATIENCE = 4  # seconds; nothing is known of the path yet, and to wait for one endpoint holds up no other
+GROUP = "Keelhaul-Group"
 LAST_EPOCH = (1 << 63) - 1
 BASE64 = re.compile(r"[A-Za-z0-9+/=]+")  # A seal with other bytes could spoil every request that shows it.
 
 
-class Damaged(Exception):
-    """A reply cannot be believed."""
-
-
-class Declined(Exception):
-    """A replica did not run the request, and never will."""
-
-
-class Busy(Declined):
-    """The group is overloaded, so another replica would be no better."""
-
-
-# What ends an attempt, and not its call.
-TROUBLES = (OSError, HTTPException, Damaged, Declined)
 # A reply is judged by its error, since no checksum covers its status. Only damage can make a path or a method wrong.
-DECLINING_ERRORS = ("unavailable", "behind", "busy", "other_group", "no_such_call", "not_post")
+DECLINING_ERRORS = ("unavailable", "behind", "busy", "no_such_call", "not_post")
 DOUBTFUL_ERRORS = ("unknown", "internal")
 
 
@@ -58,29 +46,6 @@ class Kind(enum.Enum):
     HARMLESS = enum.auto()
     NUMBERED_WRITE = enum.auto()
     PLAIN_WRITE = enum.auto()
-
-
-@dataclass(frozen=True)
-class Credentials:
-    ca: File | None
-    cert: File | None
-    key: File | None
-
-    def load(self) -> ssl.SSLContext:
-        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        context.minimum_version = ssl.TLSVersion.TLSv1_3
-        files = f"ca {self.ca}"
-        try:
-            if self.ca:
-                context.load_verify_locations(self.ca)
-            else:
-                context.load_default_certs()
-            files = f"cert {self.cert} with key {self.key}"
-            if self.cert or self.key:
-                context.load_cert_chain(self.cert or "", self.key)
-        except OSError as error:
-            raise OSError(f"cannot load {files} as PEM in ASCII or UTF-8: {error}") from error
-        return context
 
 
 class Request:
@@ -97,10 +62,12 @@ class Request:
 
 
 class Transport(Inheritable):
-    def __init__(self, endpoints: Sequence[str], credentials: Credentials, timeout: float) -> None:
-        if not endpoints or not timeout > 0:
+    def __init__(self, endpoints: str | Sequence[str], credentials: Credentials, timeout: float) -> None:
+        addresses = addresses_of(endpoints)
+        if not addresses or not timeout > 0:
             raise ValueError("a client needs an endpoint, and a timeout above zero")
-        self.addresses = random.sample([_address_of(endpoint) for endpoint in endpoints], len(endpoints))
+        self.addresses = random.sample(addresses, len(addresses))
+        self.pace = Pace()
         self.timeout = timeout
         self.closed = threading.Event()
         self.stamp = Stamp()
@@ -108,7 +75,7 @@ class Transport(Inheritable):
         self.epochs_left: list[Stamp] = []
         self.news = threading.Condition()
 
-        secure = credentials != Credentials(None, None, None) or any("https://" in one for one in endpoints)
+        secure = credentials != Credentials(None, None, None) or "https://" in "".join(endpoints)
         self._credentials = credentials if secure else None
         if secure:
             credentials.load()
@@ -158,36 +125,75 @@ class Transport(Inheritable):
         deadline = now() + timeout
         route = Route(self)
         in_doubt = False  # whether a copy of a write may apply
-        cause = "no time was left"
-        while (began := now()) < deadline and not self.closed.is_set():
+        asked_wait = int(fields.get("wait_ms", 0)) / 1000
+        while now() < deadline and not self.closed.is_set():
+            if not self.find_group(route, deadline):
+                continue
             request = Request(name, fields, self.stamp)
-            address, connection, sent = self.home, None, False
+            address, connection, sent, began = self.home, None, None, now()
             try:
                 patience = route.patience(1 + len(request.body) / SLOWEST_LINK)
-                connection = self.connect(address, min(patience, deadline - began), deadline - began)
+                left = max(deadline - began, 0.001)
+                connection = self.connect(address, min(patience, left), left)
                 left = max(deadline - now(), 0.001)
                 # A plain write cannot go elsewhere, so it may as well wait.
-                connection.sock.settimeout(left if kind is Kind.PLAIN_WRITE else min(patience, left))
-                sent = True
-                reply = self.receive(request, self.send(connection, request), deadline)
+                connection.sock.settimeout(left if kind is Kind.PLAIN_WRITE else min(patience + asked_wait, left))
+                sent = now()
+                response = self.send(connection, request)
+                waited = now() - sent
+                reply = self.receive(request, response, deadline)
             except TROUBLES as trouble:
                 if connection:
                     self._release(address, connection, sound=isinstance(trouble, Busy))
-                cause = f"{address}: {trouble}"
-                in_doubt |= sent and kind is not Kind.HARMLESS and not isinstance(trouble, Declined)
+                in_doubt |= sent is not None and kind is not Kind.HARMLESS and not isinstance(trouble, Declined)
                 route.failed(address, trouble, deadline - now())
                 if in_doubt and kind is Kind.PLAIN_WRITE:
                     break
                 continue
             self._release(address, connection, sound=True)
+            route.answered(None if asked_wait or len(request.body) > LARGE_REQUEST else waited)
             if "error" not in reply:
                 return reply, began
             if in_doubt:
                 raise UnknownOutcome(f"the write may yet apply, though a copy was refused: {refusal_of(reply)}")
             raise refusal_of(reply)
         if in_doubt:
-            raise UnknownOutcome(f"the write may or may not apply: {cause}")
-        raise Unavailable("the client is closed" if self.closed.is_set() else f"no answer from the group: {cause}")
+            raise UnknownOutcome(f"the write may or may not apply: {route.cause}")
+        if self.closed.is_set():
+            raise Unavailable("the client is closed")
+        raise route.refusal or Unavailable(f"no answer from the group: {route.cause}")
+
+    def find_group(self, route: Route, deadline: float) -> bool:
+        """Try once to learn which group the client belongs to, unless it knows, or has no choice."""
+        if GROUP in self._witness or len(self.addresses) == 1:
+            return True
+        patience = min(route.patience(CENSUS_PATIENCE), max(deadline - now(), 0.001))
+        census = Census(self.addresses, lambda address: self._ask_for_group(address, patience))
+        if not (group := census.take(self.home, deadline)):
+            for address, trouble in census.troubles.items():
+                route.failed(address, trouble, deadline - now())
+            return False
+        with self.news:
+            self._witness.setdefault(GROUP, group)
+            while self.home not in census.answers or census.answers[self.home].group != group:
+                self.leave(self.home)
+        return True
+
+    def _ask_for_group(self, address: str, patience: float) -> Answer:
+        """A replica names its group in every reply, and needs no leader to say that there is no such call."""
+        connection, sound = self.connect(address, patience), False
+        try:
+            request, sent = Request("group", {}, Stamp()), now()
+            response = self._post(connection, request, {})
+            with suppress(Declined):
+                self.receive(request, response, now() + patience)
+            if not (group := response.headers[GROUP]):
+                raise Damaged("it names no group")
+            self.pace.learn(now() - sent, at_once=False)
+            sound = True
+            return Answer(group, response.headers.get("Keelhaul-Members", ""))
+        finally:
+            self._release(address, connection, sound=sound)
 
     def connect(self, address: str, patience: float, longest: float | None = None) -> HTTPConnection:
         """Return a connection that gives up after so many seconds of silence."""
@@ -198,11 +204,18 @@ class Transport(Inheritable):
                     connection.sock.settimeout(patience)
                     return connection
                 connection.close()
-        if self._credentials:  # They are read each time, so that a renewed certificate needs no restart.
-            connection = HTTPSConnection(address, timeout=patience, context=self._credentials.load())
+        try:  # The files are read each time, so that a renewed certificate needs no restart.
+            context = self._credentials.load() if self._credentials else None
+        except OSError as error:
+            raise ShutOut("certificate", str(error)) from error
+        if context:
+            connection = HTTPSConnection(address, timeout=patience, context=context)
         else:
             connection = HTTPConnection(address, timeout=patience)
-        _open(connection, longest)
+        try:
+            _open(connection, longest)
+        except OSError as error:
+            raise explained(error, has_met_group=GROUP in self._witness) from None
         return connection
 
     def _release(self, address: str, connection: HTTPConnection, *, sound: bool) -> None:
@@ -213,20 +226,32 @@ class Transport(Inheritable):
                 connection.close()
 
     def send(self, connection: HTTPConnection, request: Request) -> HTTPResponse:
-        with self.news:
-            headers = self._witness | {"Content-Digest": _digest_header(request.body)}
-            request.on_old_connection = connection.sock in self._used
-            self._used.add(connection.sock)
-        connection.request("POST", request.path, request.body, headers)
-        response = connection.getresponse()
-        group = response.headers["Keelhaul-Group"]
-        unproved = group and "Keelhaul-Group" not in headers
-        if unproved and response.headers["Keelhaul-Group-Digest"] != _digest_header(group.encode()):
-            raise Damaged("the group's name is damaged")
+        response = self._post(connection, request, self._witness)
+        group = response.headers[GROUP]
         with self.news:
             # Replicas of another group decline every request but those that set out before the first reply.
-            if response.status == 200 and group and group != self._witness.setdefault("Keelhaul-Group", group):
+            if response.status == 200 and group and group != self._witness.setdefault(GROUP, group):
                 raise Damaged("it belongs to another group")
+        return response
+
+    def _post(self, connection: HTTPConnection, request: Request, witness: dict[str, str]) -> HTTPResponse:
+        link = connection.sock
+        with self.news:
+            headers = witness | {"Content-Digest": _digest_header(request.body)}
+            request.on_old_connection = link in self._used
+            self._used.add(link)
+        try:
+            try:
+                connection.request("POST", request.path, request.body, headers)
+            except (ConnectionError, ssl.SSLError):
+                link.recv(1)  # which raises the alert, if the replica sent one before it hung up
+                raise
+            response = connection.getresponse()
+        except OSError as error:
+            raise explained(error, has_met_group=GROUP in headers) from None
+        group = response.headers[GROUP]
+        if group and GROUP not in headers and response.headers[f"{GROUP}-Digest"] != _digest_header(group.encode()):
+            raise Damaged("the group's name is damaged")
         return response
 
     def receive(self, request: Request, response: HTTPResponse, deadline: float) -> Json:
@@ -245,6 +270,8 @@ class Transport(Inheritable):
             raise Damaged("the reply is to another request")
         if "epoch" in reply and stamp_of(reply) < request.seen:
             raise Damaged("the reply is older than one that the client has seen")
+        if reply.get("error") == "other_group":
+            raise ShutOut("other_group", "it belongs to another group than the one that this client met first")
         if reply.get("error") in DECLINING_ERRORS or reply.get("field") == "Content-Digest":
             raise (Busy if reply["error"] == "busy" else Declined)(refusal_of(reply))
         if reply.get("error") == "revoked" and request.on_old_connection:  # A new one may show a renewed certificate.
@@ -264,31 +291,6 @@ class Transport(Inheritable):
             self.stamp = max(self.stamp, stamp)
 
 
-class Route:
-    """Takes one call or watch round the replicas, more patiently each time round."""
-
-    def __init__(self, transport: Transport) -> None:
-        self._transport = transport
-        self.failures = 0
-
-    @property
-    def _rounds(self) -> int:
-        return self.failures // len(self._transport.addresses)
-
-    def patience(self, at_first: float) -> float:
-        return at_first * (1 << min(self._rounds, 3))
-
-    def failed(self, address: str, trouble: Exception, longest_pause: float = 1) -> None:
-        rounds = self._rounds
-        if isinstance(trouble, Busy):
-            self.failures += len(self._transport.addresses)
-        else:
-            self.failures += 1
-            self._transport.leave(address)
-        if self._rounds > rounds:
-            wait(self._transport.closed, min(random.uniform(0.03, 0.06) * (1 << min(rounds, 4)), longest_pause))
-
-
 def parsed(text: bytes | bytearray) -> Json:
     try:
         fields: Json = json.loads(text)
@@ -303,13 +305,6 @@ def refusal_of(reply: Json) -> Refused:
 
 def _digest_header(text: bytes | bytearray) -> str:
     return f"sha-256=:{base64.b64encode(hashlib.sha256(text).digest()).decode()}:"
-
-
-def _address_of(endpoint: str) -> str:
-    url = urlsplit(endpoint.strip() if "://" in endpoint else f"http://{endpoint.strip()}")
-    if url.scheme not in ("http", "https") or not url.hostname or not url.port or url.path not in ("", "/"):
-        raise ValueError(f"endpoint {endpoint!r} is not host:port")
-    return url.netloc
 
 
 def _open(connection: HTTPConnection, longest: float | None) -> None:

@@ -7,7 +7,8 @@ from contextlib import closing
 
 from ._background import now
 from ._errors import Unavailable
-from ._transport import TROUBLES, Damaged, Declined, Request, Route, Transport, parsed, refusal_of
+from ._route import TROUBLES, Damaged, Declined, Route, ShutOut
+from ._transport import Request, Transport, parsed, refusal_of
 from ._values import Change, Json, Stamp, entry_of, key_of, stamp_field, stamp_of
 
 SILENCE = 1.2  # seconds; a replica that is in touch with its group says something twice a second
@@ -19,6 +20,10 @@ def watch(
 ) -> Generator[Change, None, None]:
     route = Route(transport)
     while not stopped() and not transport.closed.is_set():
+        if route.refusal and route.refusal_has_lasted:
+            raise route.refusal
+        if not transport.find_group(route, now() + transport.timeout):
+            continue
         address = transport.home
         request = Request("watch", span | stamp_field("after", after), transport.stamp)
         items: list[Json] = []
@@ -34,7 +39,7 @@ def watch(
                 stamp, snapshot = stamp_of(line), line["type"] == "state"
                 if snapshot and stamp < request.seen:
                     raise Damaged("the snapshot is older than a reply that the client has seen")
-                route.failures = 0
+                route.answered()
                 items += line.get("entries" if snapshot else "events", ())
                 if line.get("more"):
                     continue
@@ -56,7 +61,8 @@ def _lines(transport: Transport, route: Route, address: str, request: Request) -
         socket = connection.sock
         response = transport.send(connection, request)
         if response.status != 200:
-            raise refusal_of(transport.receive(request, response, now() + transport.timeout))
+            refusal = refusal_of(transport.receive(request, response, now() + transport.timeout))
+            raise ShutOut(refusal.code, refusal.args[1]) if refusal.code == "revoked" else refusal
         for number in itertools.count(1):
             socket.settimeout(route.patience(SILENCE))
             text = response.readline(MAX_LINE).removesuffix(b"\n")

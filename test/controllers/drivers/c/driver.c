@@ -53,8 +53,12 @@ static void on_epoch(void *arg, const kh_epoch_change *change) {
 static void on_lost(void *out) { fputs("! lost\n", out); }
 
 static void on_change(void *out, const kh_change *change) {
+    if (change->error) {
+        fprintf(out, "! refused %.*s\n", (int)strcspn(change->error, ":"), change->error);
+        return;
+    }
     use_client();
-    fputs(change->error ? "! refused" : change->snapshot ? "! snapshot" : "! change", out);
+    fputs(change->snapshot ? "! snapshot" : "! change", out);
     for (size_t i = 0; i < change->count; i++)
         show_entry(out, &change->entries[i]);
     fputs("\n", out);

@@ -38,6 +38,7 @@ var (
 	ctx       = context.Background()
 	errFenced = errors.New("fenced")
 	refusals  = map[string]error{
+		"certificate": client.ErrCertificate, "other_group": client.ErrOtherGroup,
 		"denied": client.ErrDenied, "fenced": errFenced, "lease_ended": client.ErrLeaseNotFound, "locked": client.ErrLocked,
 		"not_a_number": client.ErrNotANumber, "overflow": client.ErrOverflow, "too_large": client.ErrTooLarge,
 		"sequence_lost": client.ErrSequenceLost, "sequence_passed": client.ErrSequencePassed, "sequence_reused": client.ErrSequenceReused, "revoked": client.ErrRevoked,
@@ -167,10 +168,7 @@ func (d *driver) hold(held holding, release func(context.Context) error) {
 func (d *driver) watch(span client.Span) {
 	for {
 		read, err := d.kh.List(ctx, span)
-		if errors.Is(err, client.ErrDenied) {
-			fmt.Println("! refused")
-		}
-		if err != nil {
+		if refused(err) || err != nil {
 			return
 		}
 		fmt.Println("! snapshot" + pairs(read.Entries...))
@@ -181,9 +179,22 @@ func (d *driver) watch(span client.Span) {
 			}
 			if err == nil {
 				fmt.Println("! change" + text.String())
+			} else if refused(err) {
+				return
 			}
 		}
 	}
+}
+
+// refused tells of an error that ends a watch for good.
+func refused(err error) bool {
+	for code, refusal := range refusals {
+		if errors.Is(err, refusal) {
+			fmt.Println("! refused", code)
+			return true
+		}
+	}
+	return false
 }
 
 func pairs(entries ...client.Entry) string {

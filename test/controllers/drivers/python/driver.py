@@ -39,8 +39,8 @@ class Driver:
         try:
             for change in self.kh.watch(prefix, prefix=True):
                 say("!", "snapshot" if change.snapshot else "change", *pairs(change.entries), *change.deleted)
-        except keelhaul.Refused:
-            say("! refused")
+        except keelhaul.Refused as refusal:
+            say("! refused", refusal.code)
         except keelhaul.Unavailable:
             pass  # closed
 

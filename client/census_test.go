@@ -1,0 +1,53 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi/nativetest"
+)
+
+// connectWithAStranger returns a client whose last endpoint is of another group.
+func connectWithAStranger(t *testing.T, ours *nativetest.Group) (*Client, *nativetest.Group) {
+	theirs := nativetest.StartInMemory(1)
+	t.Cleanup(theirs.Close)
+	theirs.SetGroup(backend.Group{ID: theirs.Group().ID, Members: []backend.Member{{ClientURL: "http://stranger:1"}}})
+	return connect(t, ours, func(config *Config) {
+		config.Endpoints = append(config.Endpoints, "stranger:1")
+		config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			if address == "stranger:1" {
+				return theirs.Dial(ctx, theirs.Endpoints()[0])
+			}
+			return ours.Dial(ctx, address)
+		}
+	}), theirs
+}
+
+func TestANewClientJoinsTheGroupOfMostEndpointsThoughOneHangs(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, ours *nativetest.Group) {
+		ours.Replicas[0].Set(faults{Paused: true})
+		for range 8 { // The clients of a process begin at each endpoint in turn.
+			c, theirs := connectWithAStranger(t, ours)
+			began := time.Now()
+			if do(t, c, Put("k", nil)); theirs.Submitted() > 0 || time.Since(began) > time.Second {
+				t.Fatalf("after %v, the stranger has had %d requests", time.Since(began), theirs.Submitted())
+			}
+		}
+		ours.Set(faults{})
+	})
+}
+
+func TestEndpointsThatDisagreeEndCallsAndWatches(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, ours *nativetest.Group) {
+		c, theirs := connectWithAStranger(t, ours)
+		_, err := c.Put(t.Context(), "k", nil)
+		_, ended := follow(t.Context(), c, Key("k"), Stamp{1, 1})
+		if end := await(t, ended); !errors.Is(err, ErrOtherGroup) || !errors.Is(end, ErrOtherGroup) || ours.Submitted()+theirs.Submitted() > 0 {
+			t.Fatal(err, end)
+		}
+	})
+}

@@ -1,0 +1,67 @@
+#include <stdlib.h>
+
+#include "internal.h"
+
+enum { LASTING_MS = 10000, /* in which a certificate may be renewed */ LONGEST_LEARNT_MS = 7000 };
+
+static size_t majority(const struct call *call) { return call->client->endpoints / 2 + 1; }
+
+/* Doubles with each round of the replicas that a call has made, up to so many times. */
+static int64_t doubling(const struct call *call, size_t most) {
+    size_t rounds = call->failures / call->client->endpoints;
+    return INT64_C(1) << (rounds < most ? rounds : most);
+}
+
+/* A minority may hang. After a silent majority the path may be to blame, so the next replica gets longer. */
+int64_t khi_patience(const struct call *call, int64_t at_first) {
+    bool suspects_path = call->silences % (majority(call) + 1) == majority(call);
+    int64_t learnt = khi_min(3 * call->client->usual_wait, LONGEST_LEARNT_MS);
+    return (at_first + learnt) * khi_max(doubling(call, 3), suspects_path ? 4 : 1);
+}
+
+void khi_answered(struct call *call, int64_t waited) {
+    kh_client *client = call->client;
+    if (waited >= 0) { /* One long wait may have been an election, so it takes two. */
+        client->usual_wait = call->silences >= majority(call) ? waited : khi_min(waited, client->last_wait);
+        client->last_wait = waited;
+    }
+    call->failures = call->silences = client->silences = 0;
+    call->shut_out_since = 0;
+    free(call->refusers);
+    call->refusers = NULL;
+}
+
+static bool count_refusers(struct call *call, size_t endpoint, enum failure failure) {
+    const char *code = failure == CERTIFICATE   ? "certificate"
+                       : failure == REVOKED     ? "revoked"
+                       : failure == OTHER_GROUP ? "other_group"
+                                                : NULL;
+    if (code && !call->refusers)
+        call->refusers = calloc(call->client->endpoints, sizeof *call->refusers);
+    if (!call->refusers || (!code && failure != DECLINED && failure != BUSY)) /* Those have let the client in. */
+        return false;
+    call->refusers[endpoint] = code != NULL;
+    size_t count = 0;
+    for (size_t i = 0; i < call->client->endpoints; i++)
+        count += call->refusers[i];
+    if (count < majority(call))
+        call->shut_out_since = 0;
+    if (count < majority(call) || !code)
+        return false;
+    khi_fail(&call->shut_out, KH_REFUSED, code, "%s", call->outcome.message);
+    if (call->shut_out_since == 0)
+        call->shut_out_since = khi_now();
+    return khi_now() - call->shut_out_since >= LASTING_MS;
+}
+
+bool khi_move_on(struct call *call, size_t endpoint, enum failure failure) {
+    kh_client *client = call->client;
+    if (failure != BUSY && client->home == endpoint)
+        client->home = (client->home + 1) % client->endpoints;
+    if (failure == SILENT)
+        client->silences = ++call->silences;
+    call->failures += failure == BUSY ? client->endpoints : 1;
+    if (failure == BUSY || call->failures % client->endpoints == 0)
+        call->retry_at = khi_now() + (15 + rand_r(&client->seed) % 16) * doubling(call, 5);
+    return count_refusers(call, endpoint, failure);
+}

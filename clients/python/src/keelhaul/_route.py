@@ -1,0 +1,109 @@
+"""Where a call or a watch goes next, how long it waits there, and when a refusal has become the group's."""
+
+import math
+import random
+from http.client import HTTPException
+from typing import TYPE_CHECKING
+
+from ._background import now, wait
+from ._errors import Refused
+
+if TYPE_CHECKING:
+    from ._transport import Transport
+
+LASTING = 10  # seconds, in which a certificate may be renewed
+
+
+class Damaged(Exception):
+    """A reply cannot be believed."""
+
+
+class Declined(Exception):
+    """A replica did not run the request, and never will."""
+
+
+class Busy(Declined):
+    """The group is overloaded, so another replica would be no better."""
+
+
+class ShutOut(Declined):
+    """A replica will not deal with this client. If most say so, that is the group's refusal."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(message)
+        self.code = code
+
+
+# What ends an attempt, and not its call.
+TROUBLES = (OSError, HTTPException, Damaged, Declined)
+
+
+class Pace:
+    """What a client has learnt of how long answers take."""
+
+    def __init__(self) -> None:
+        self.usual = 0.0
+        self.silences = 0  # attempts that have timed out since the last answer
+        self._last = math.inf
+
+    def learn(self, waited: float, *, at_once: bool) -> None:
+        """One long wait may have been an election, so it takes two."""
+        self.usual, self._last = waited if at_once else min(waited, self._last), waited
+
+
+class Route:
+    """Takes one call or watch round the replicas, more patiently each time round."""
+
+    def __init__(self, transport: "Transport") -> None:
+        self._transport = transport
+        self._majority = len(transport.addresses) // 2 + 1
+        self._failures = 0
+        self._silences = transport.pace.silences
+        self._refusers: set[str] = set()
+        self._shut_out_since = math.inf
+        self.refusal_has_lasted = False
+        self.cause = "timed out"
+        # Set while most replicas shut the client out.
+        self.refusal: Refused | None = None
+
+    @property
+    def _rounds(self) -> int:
+        return self._failures // len(self._transport.addresses)
+
+    def patience(self, at_first: float) -> float:
+        """A minority may hang. After a silent majority the path may be to blame, so the next replica gets longer."""
+        suspects_path = self._silences % (self._majority + 1) == self._majority
+        doublings = min(max(self._rounds, 2 * suspects_path), 3)
+        return (at_first + min(3 * self._transport.pace.usual, 7)) * (1 << doublings)
+
+    def answered(self, waited: float | None = None) -> None:
+        """Give the wait only if it was for the path and the group alone."""
+        if waited is not None:
+            self._transport.pace.learn(waited, at_once=self._silences >= self._majority)
+        self._failures = self._silences = self._transport.pace.silences = 0
+        self._refusers, self._shut_out_since, self.refusal = set(), math.inf, None
+
+    def failed(self, address: str, trouble: Exception, longest_pause: float = 1) -> None:
+        self.cause = f"{address}: {trouble}"
+        self._count_refusers(address, trouble)
+        if isinstance(trouble, TimeoutError):
+            self._silences = self._transport.pace.silences = self._silences + 1
+        rounds = self._rounds
+        if isinstance(trouble, Busy):
+            self._failures += len(self._transport.addresses)
+        else:
+            self._failures += 1
+            self._transport.leave(address)
+        if self._rounds > rounds:
+            wait(self._transport.closed, min(random.uniform(0.03, 0.06) * (1 << min(rounds, 4)), longest_pause))
+
+    def _count_refusers(self, address: str, trouble: Exception) -> None:
+        if isinstance(trouble, ShutOut):
+            self._refusers.add(address)
+        elif isinstance(trouble, Declined):  # It has let the client in.
+            self._refusers.discard(address)
+        if len(self._refusers) < self._majority:
+            self.refusal, self._shut_out_since = None, math.inf
+        elif isinstance(trouble, ShutOut):
+            self.refusal, self._shut_out_since = Refused(trouble.code, self.cause), min(self._shut_out_since, now())
+            self.refusal_has_lasted = now() - self._shut_out_since >= LASTING
