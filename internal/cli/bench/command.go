@@ -250,7 +250,7 @@ func (o *options) divide(c *config, f *pflag.FlagSet) error {
 	if c.Mix != fleetMix {
 		return nil
 	}
-	for _, name := range []string{"region", "connections", "counters", "watches", "rate", "burst", "outstanding", "peak", "concurrency", "ramp", "reconnect-at"} {
+	for _, name := range []string{"region", "connections", "counters", "watches", "rate", "burst", "outstanding", "peak", "concurrency", "ramp", "reconnect-at", "retry-after", "hedge-after"} {
 		if f.Changed(name) {
 			return fmt.Errorf("--%s has no meaning in a fleet, whose load follows from --controllers", name)
 		}

@@ -53,6 +53,8 @@ func (c config) validate() error {
 		return fmt.Errorf("--mix is grid, writes, reads or fleet, not %q", c.Mix)
 	case c.Shard < 1 || c.Shard > c.Shards:
 		return errors.New("--shard is I/N, with I from 1 to N")
+	case c.Mix == fleetMix && c.leaseTTL() <= renewEvery:
+		return fmt.Errorf("a fleet renews every %v, so it needs a longer --lease-ttl", renewEvery)
 	case c.Shards > 1 && c.StartAt == 0 && c.cue == nil:
 		return errors.New("--shard needs --start-at, so that the shards run together")
 	case c.ValueSize < smallestValue || c.ValueSize > largestValue:

@@ -156,7 +156,7 @@ func (f *fake) Range(_ context.Context, request *pb.RangeRequest) (*pb.RangeResp
 		return reply, nil
 	}
 	kv := proto.CloneOf(f.latest(request.Key))
-	if kv == nil {
+	if kv == nil || f.lies("loses reports once setpoints change") && bytes.Contains(request.Key, []byte("/report/")) && f.changedASetpoint() {
 		return reply, nil
 	}
 	if bytes.Contains(request.Key, []byte(f.liesAbout)) {

@@ -37,7 +37,17 @@ func (f *fleet) audit(ctx context.Context) error {
 	case away > 0:
 		return fmt.Errorf("%d controllers left after the run, and were not back in %v", away, auditPatience)
 	}
-	return cmp.Or(ctx.Err(), f.checkOnline(ctx))
+	return cmp.Or(ctx.Err(), f.checkOnline(ctx), f.checkReports(ctx))
+}
+
+// checkReports reads back every report, since the run reads only about one in three.
+func (f *fleet) checkReports(ctx context.Context) error {
+	return f.each(ctx, "reports", len(f.members), joinWidth, func(ctx context.Context, i int) (err error) {
+		if c := f.members[i]; c.reported.Load() {
+			_, err = f.readKey(ctx, f.driver, 0, 2+2*c.place, f.reports.key(c.number))
+		}
+		return err
+	})
 }
 
 // await waits until each member has been back, and done, at one moment. It counts those who never were.

@@ -3,6 +3,7 @@ package bench
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -60,6 +61,15 @@ func (f *fake) watchSeveral(stream pb.Watch_WatchServer, first *pb.WatchRequest)
 			}
 		}
 	}
+}
+
+func (f *fake) changedASetpoint() bool {
+	for key, versions := range f.history {
+		if len(versions) > 1 && strings.Contains(key, "/setpoint") {
+			return true
+		}
+	}
+	return false
 }
 
 func (f *fake) eventsFor(w *pb.WatchCreateRequest) *pb.WatchResponse {

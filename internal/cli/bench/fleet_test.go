@@ -160,6 +160,23 @@ func TestAFleetReadsWhatHistoryNoLongerHas(t *testing.T) {
 	})
 }
 
+func TestAFleetMissesReportsThatVanishAfterItsLastRead(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		g := newTrio(t, "loses reports once setpoints change")
+		if _, err := g.measure(""); !errors.Is(err, errWrong) || !strings.Contains(err.Error(), "is missing") {
+			t.Errorf("got %v, want a missing report", err)
+		}
+	})
+}
+
+func TestAFleetRefusesFlagsThatWouldMislead(t *testing.T) {
+	for flag, complaint := range map[string]string{"--lease-ttl 10s": "renews", "--retry-after 0": "no meaning", "--hedge-after 1s": "no meaning"} {
+		if _, err := execute(smallFleet + flag + " --shard 1/2"); err == nil || !strings.Contains(err.Error(), complaint) {
+			t.Errorf("%s: %v", flag, err)
+		}
+	}
+}
+
 func TestEveryLieToAFleetIsCaught(t *testing.T) {
 	for lie, complaint := range map[string]string{
 		"skips a dispatch":                  "saw version 6, .* after version 4",
