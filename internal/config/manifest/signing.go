@@ -84,10 +84,14 @@ func (m *Manifest) Proposed(record []byte, authority *ecdsa.PublicKey) *Manifest
 }
 
 // FirstProposal returns the first of some texts that the authority has proposed to follow this manifest, or nil.
+// It is spelled as the authority spells it, whatever damage the signature has outlived, so that bytes can be compared.
 func (m *Manifest) FirstProposal(authority *ecdsa.PublicKey, texts ...[]byte) []byte {
 	for _, text := range texts {
-		if len(text) > 0 && m.Proposed(text, authority) != nil {
-			return text
+		if len(text) == 0 {
+			continue
+		}
+		if next := m.Proposed(text, authority); next != nil {
+			return next.public
 		}
 	}
 	return nil
