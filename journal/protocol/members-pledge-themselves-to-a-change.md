@@ -27,3 +27,4 @@ The log's record stays, since it keeps two commands in one epoch from splitting 
 
 - Two commands can each get a minority's pledges, if both are cut short within that one call and a lossy epoch lies between them. Changes then wait until enough members are present. The group serves meanwhile.
 - A majority that loses its kept directories too, or cannot write to them, is as it was before. Its pledges count all the same, or it could never change its members.
+  A tester showed that one lost directory is enough, if only a bare majority was pledged and the rest of it is away.
