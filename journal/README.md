@@ -234,6 +234,7 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [The node reads and writes the control lanes itself, on one connection for each pair](speed/the-node-reads-and-writes-its-peers-itself.md) | The gain was in waking less often, and not in fewer goroutines. |
 | [A link between two idle replicas beats every 200 ms](speed/idle-links-nap.md) | A quarter of the traffic, but both aims are missed: an idle group reads, and its guards cost more than its heartbeats. |
 | [Applying stays one request at a time, with less garbage and fewer passes](speed/applying-waits-for-memory.md) | Half of a write's cost is cold caches, and prefetching failed a fourth time. |
+| [A lease's timer keeps a deadline, and a tick passes over buckets that have none due](speed/timers-keep-deadlines-in-buckets.md) | A summary that only says when to look needs no checksum. |
 | [Rounds grow slowly beyond 10 ms, and frames leave in the order of the seats](speed/rounds-at-full-load.md) | The wait is in applying and on full links. Staggering the frames gained nothing. |
 | [The checkpointer gives way to requests, while the process is busy](speed/background-work-gives-way.md) | A quarter of the p99 on one core, and nine tenths on two. |
 | [A large state gets three times the room for garbage](speed/a-large-state-collects-less-often.md) | A p99 of 62 ms at 50,000 ops/s and 135 at 100,000, in single runs. |

@@ -112,11 +112,11 @@ func (g group) endsAfter(duration, slack time.Duration) {
 func TestLeaseEndsOnTime(t *testing.T) {
 	for name, damage := range map[string]func(group){
 		"sound":            func(group) {},
-		"a minority early": func(g group) { g[0].Timers.timers[0].left, g[1].Timers.timers[0].left = 0, math.MinInt64 },
+		"a minority early": func(g group) { g[0].Timers.timers[0].end, g[1].Timers.timers[0].end = 0, math.MinInt64 },
 		"a minority jumps": func(g group) { g[0].Tick(0); g[0].elapse(math.MaxInt64); g[1].Tick(0); g[1].elapse(time.Hour) },
 		"all late": func(g group) {
 			for _, r := range g {
-				r.Timers.timers[0].left = math.MaxInt64
+				r.Timers.timers[0].end = math.MaxInt64
 			}
 		},
 		"all missing": func(g group) {
@@ -126,7 +126,7 @@ func TestLeaseEndsOnTime(t *testing.T) {
 		},
 		"all nonsense": func(g group) {
 			for _, r := range g {
-				r.Timers.timers[0] = timer{id: 99, left: math.MaxInt64}
+				r.Timers.timers[0] = timer{id: 99, end: math.MaxInt64}
 				r.Timers.places[7], r.Timers.nextDue, r.Timers.nextAudit = -3, math.MaxUint, math.MaxUint
 			}
 		},
@@ -178,7 +178,7 @@ func TestResetRestartsTimersAndVoidsVotes(t *testing.T) {
 	}
 	g.apply(votes[1:]...)
 	g.run(tick)
-	g[1].Timers.timers[0].left = 0
+	g[1].Timers.timers[0].end = 0
 	g.endsAfter(5*time.Second-tick, 2*tick)
 }
 

@@ -24,20 +24,12 @@ func (w *leaseWatch) tick(elapsed time.Duration) (data []byte) {
 // count lets time pass for the leases, and returns the data of a batch that votes to end those that have run out.
 func (w *leaseWatch) count(counted time.Duration) (data []byte) {
 	t := w.host.Timers
-	due := false
-	for i := range t.timers {
-		timer := &t.timers[i]
-		if timer.running {
-			timer.shorten(max(max(timer.left, 0)-counted, 0))
-		}
-		timer.running, due = true, due || timer.left <= 0
-	}
+	t.advance(counted)
 	list := w.cohorts.list()
 	t.timeCohorts(list, w.meta.epoch, w.limits.Members, counted)
-	due = w.sweepLeases(list) || due
-	if w.auditTimers(); !due {
-		return nil
-	}
+	sweeps := max(sweepsPerTick, int(min(max(w.meta.leases, 0), w.limits.Leases)/sweepTicks))
+	w.sweepLeases(sweeps, list)
+	w.auditTimers(sweeps / sweepsPerAudit)
 	votes := w.dueVotes()
 	if len(votes) == 0 {
 		return nil
@@ -47,36 +39,34 @@ func (w *leaseWatch) count(counted time.Duration) (data []byte) {
 	}})))
 }
 
-// sweepLeases makes sure that the next few leases each have a matching timer. Only a tick may
-// shorten a timer: if that happened between ticks, the next tick would count some of the same time
-// again. It reports whether one of those timers has run out.
-func (w *leaseWatch) sweepLeases(list []cohort) (due bool) {
-	t, count := w.host.Timers, 0
+// sweepLeases makes sure that the next few leases each have a matching timer, which runs, and of which its bucket knows.
+func (w *leaseWatch) sweepLeases(count int, list []cohort) {
+	t := w.host.Timers
 	from := t.nextLease
 	t.nextLease = 0
 	w.leases.each(from, func(id int64, l lease) bool {
-		if count++; count > sweepsPerTick {
+		if count--; count < 0 {
 			t.nextLease = id
 			return false
 		}
-		timer := t.fit(id, l, w.meta.epoch)
-		if !timer.voted {
-			timer.shorten(l.maxLeft(list))
+		i := t.fit(id, l, w.meta.epoch)
+		timer, limit := &t.timers[i], l.maxLeft(list)
+		if timer.swept = true; timer.voted {
+			limit = min(time.Duration(l.ttl)*time.Second, revoteAfter)
 		}
-		timer.swept, due = true, due || timer.left <= 0
+		t.set(i, max(min(timer.left(t.now), limit), 0))
 		return true
 	})
-	return due
 }
 
 // auditTimers checks the next few timers, and drops any that is a duplicate or whose lease is gone.
-func (w *leaseWatch) auditTimers() {
+func (w *leaseWatch) auditTimers(count int) {
 	t := w.host.Timers
-	for range min(auditsPerTick, len(t.timers)) {
+	for range min(count, len(t.timers)) {
 		t.nextAudit = (t.nextAudit + 1) % uint(len(t.timers))
 		if timer := &t.timers[t.nextAudit]; timer.swept {
 			timer.swept = false
-		} else if _, found := w.leases.find(timer.id); !found || t.find(timer.id) != timer {
+		} else if _, found := w.leases.find(timer.id); !found || !t.isListed(int(t.nextAudit)) {
 			t.removeAt(int(t.nextAudit))
 		}
 	}
@@ -92,28 +82,26 @@ func (w *leaseWatch) dueVotes() []*pb.ExpiryVote {
 	t := w.host.Timers
 	var inTurn, outOfTurn []*pb.ExpiryVote
 	taken, due := map[Owner]int{}, 0
-	for i, place := 0, t.nextDue; i < len(t.timers) && due < 2*votesPerTick; i++ {
-		if place++; place >= uint(len(t.timers)) {
-			place = 0
-		}
-		votes, timer := &outOfTurn, &t.timers[place]
-		if due < votesPerTick {
-			votes, t.nextDue = &inTurn, place
-		}
-		if w.meta.restoring != 0 && timer.id != RestoreLease {
+	for place := range t.due(t.nextDue + 1) {
+		votes, id, owner := &outOfTurn, t.timers[place].id, t.timers[place].owner
+		if w.meta.restoring != 0 && id != RestoreLease {
 			continue // its holder cannot renew it, and the reset will restart it
 		}
-		if timer.left > 0 || due >= votesPerTick && taken[timer.owner] >= fewVotes {
+		if due < votesPerTick {
+			votes, t.nextDue = &inTurn, uint(place)
+		} else if taken[owner] >= fewVotes {
 			continue
 		}
-		due++
-		taken[timer.owner]++
-		if l, found := w.leases.find(timer.id); found {
-			if timer = t.fit(timer.id, l, w.meta.epoch); timer.left <= 0 {
-				timer.left, timer.voted = revoteAfter, true
-				timer.sum = timer.checksum()
-				*votes = append(*votes, &pb.ExpiryVote{Id: timer.id, Renewal: uint64(l.renewal)})
+		taken[owner]++
+		if l, found := w.leases.find(id); found {
+			if i := t.fit(id, l, w.meta.epoch); t.timers[i].left(t.now) <= 0 {
+				t.timers[i].voted = true
+				t.set(i, revoteAfter)
+				*votes = append(*votes, &pb.ExpiryVote{Id: id, Renewal: uint64(l.renewal)})
 			}
+		}
+		if due++; due == 2*votesPerTick {
+			break
 		}
 	}
 	return append(outOfTurn, inTurn...) // an entry may have work for only the first of them
@@ -122,9 +110,12 @@ func (w *leaseWatch) dueVotes() []*pb.ExpiryVote {
 // timeLeft is in whole seconds.
 func (w *leaseWatch) timeLeft(id int64) int64 {
 	l, _ := w.leases.find(id)
-	timer := w.host.Timers.fit(id, l, w.meta.epoch)
+	t := w.host.Timers
+	t.checkClock()
+	i := t.fit(id, l, w.meta.epoch)
+	timer := &t.timers[i]
 	if timer.voted {
 		return 0
 	}
-	return int64(max(min(timer.left, l.maxLeft(w.cohorts.list())), 0) / time.Second)
+	return int64(max(min(timer.left(t.now), l.maxLeft(w.cohorts.list())), 0) / time.Second)
 }

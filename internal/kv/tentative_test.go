@@ -32,8 +32,8 @@ func TestNoTimerOutlivesTheRenewalOrTheCohortThatWasUndone(t *testing.T) {
 	g.run(2 * time.Second)
 	r.tx.store.Undo()
 	r.Timers.ForgetAfter(serial)
-	if timer := r.Timers.find(7); timer != nil && timer.renewal > serial {
-		t.Errorf("the lease is timed by %+v", timer)
+	if i, found := r.Timers.find(7); found && r.Timers.timers[i].renewal > serial {
+		t.Errorf("the lease is timed by %+v", r.Timers.timers[i])
 	}
 	for _, watch := range r.Timers.stopwatches {
 		if watch.last > serial {
