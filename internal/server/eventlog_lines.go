@@ -17,6 +17,7 @@ const (
 	kindBrief   = "brief-states"
 	kindTrouble = "disk-trouble"
 	kindEvicted = "evicted-connections"
+	kindFull    = "full"
 	kindSkew    = "clock-skew"
 	kindHung    = "hung-connection"
 	kindRefused = "refused-certificate"
@@ -47,6 +48,7 @@ var lines = map[any]line{
 	kindBrief:   {slog.LevelInfo, "was briefly in other states"},
 	kindEpoch:   {slog.LevelWarn, "a new epoch has begun"},
 	kindEvicted: {slog.LevelWarn, "clients hold too much, so it closed connections of the one that holds most"},
+	kindFull:    {slog.LevelWarn, "has no room for more clients, so it refuses new connections"},
 	kindHung:    {slog.LevelWarn, "ended connections whose calls went unanswered, so that their clients reconnect"},
 	kindRefused: {slog.LevelWarn, "refused a client for its certificate"},
 	kindSkew:    {slog.LevelWarn, "a clock is wrong, or was when the epoch began"},

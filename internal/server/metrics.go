@@ -40,6 +40,7 @@ func newMetrics(s *server) *metrics {
 		}
 	}
 	m.events.WithLabelValues(kindHung)
+	m.events.WithLabelValues(kindFull)
 	m.events.WithLabelValues(kindBehind)
 	m.events.WithLabelValues(kindFileDamaged)
 	m.events.WithLabelValues(kindSkew)

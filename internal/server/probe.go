@@ -62,7 +62,7 @@ func (s *server) passes(checks ...func() bool) bool {
 // examine demands real answers of what needs no other replica. It runs beside probe, so that a slow
 // port does not starve the watchdog. In a flood its calls may fail, but then connections are being evicted.
 func (s *server) examine(ctx context.Context, clients net.Addr) error {
-	port := s.door(clients, func(net.Addr) {})
+	port := s.door(clients, s.listener.ExpectProbe)
 	for failures := uint(0); ; {
 		evicted := s.metrics.evictions.Load()
 		select {

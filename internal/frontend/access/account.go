@@ -154,6 +154,9 @@ func (c *Caller) count(p pool, size int64) {
 	if own.held[p] += size; ctl.heaviest == nil || own.held[passing] > ctl.heaviest.held[passing] {
 		ctl.heaviest = own
 	}
+	if p != passing {
+		ctl.giants.note(c)
+	}
 }
 
 // Close closes the connection, and clears its account for good.
@@ -198,7 +201,7 @@ func (ctl *Controller) review() {
 	var wanting []*principal
 	now := ctl.config.Now()
 	ctl.mutex.Lock()
-	ctl.totals = [pools]int64{}
+	ctl.totals, ctl.giants = [pools]int64{}, giants{}
 	for _, principal := range ctl.principals {
 		if principal.wanted {
 			wanting = append(wanting, principal)

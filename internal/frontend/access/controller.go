@@ -1,7 +1,7 @@
 // Package access enforces clients' rights, and limits the connections and memory that clients may
 // hold on a replica.
 //
-// The listener calls [Controller.Enter] for each connection, whatever its protocol, and gets a
+// The listener calls [Controller.Arrive] for each connection, whatever its protocol, and gets a
 // [Caller]. The APIs pass every request through [Caller.Submit] or an [Exchange], and every watch
 // through [Caller.MayWatch], which check the caller's rights. Memory that the replica holds for a
 // connection is charged to its caller, so that the controller knows which connections to close when
@@ -65,6 +65,7 @@ type Controller struct {
 	callers    map[*Caller]struct{}
 	entered    uint64
 	principals map[string]*principal
+	giants     giants
 	// heaviest is the principal that holds most passing bytes.
 	heaviest *principal
 	flooded  atomic.Bool
@@ -136,11 +137,14 @@ func sleep(ctx context.Context, duration time.Duration) bool {
 // Enter registers a new connection, and charges it cost bytes for as long as it is open. If there
 // is no room for the connection, the returned caller is already closed.
 func (ctl *Controller) Enter(conn io.Closer, from net.Addr, cost int) *Caller {
-	c := &Caller{controller: ctl, conn: conn, done: make(chan struct{}), source: SourceOf(from), stranger: ctl.config.Authority != nil}
-	name := strangers
-	if !c.stranger {
-		name, _, _ = net.SplitHostPort(from.String())
+	if ctl.config.Authority != nil {
+		return ctl.Arrive(conn, from, cost)
 	}
+	return ctl.enter(conn, from, cost, hostOf(from))
+}
+
+func (ctl *Controller) enter(conn io.Closer, from net.Addr, cost int, name string) *Caller {
+	c := &Caller{controller: ctl, conn: conn, done: make(chan struct{}), source: SourceOf(from), stranger: ctl.config.Authority != nil}
 	ctl.mutex.Lock()
 	c.join(name)
 	c.account.held[connections] = 1

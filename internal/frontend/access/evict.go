@@ -38,7 +38,8 @@ func (c *Caller) suspect(p pool) suspect {
 	return s
 }
 
-// A lineup is the suspects of one principal, in the order of eviction.
+// A lineup is the suspects of one principal, in the order of eviction. All principals that hold little standing
+// memory share one, which begins with the latest to come.
 type lineup struct {
 	name     string
 	held     int64
@@ -46,36 +47,57 @@ type lineup struct {
 	evicted  int
 }
 
+const latecomers = "(the latest to connect)"
+
 // blame ranks principals for eviction, normally by what their suspects hold. Every connection
-// starts without a certificate, so such connections are spared while they hold little, and beyond
-// that are evicted first.
+// starts as a stranger, so those are spared while they hold little, and beyond that are evicted first.
 func (l *lineup) blame(limit int64) int64 {
 	switch {
+	case len(l.suspects) == 0:
+		return 0
+	case l.name == latecomers:
+		return 2
 	case l.name != strangers:
-		return l.held
-	case l.held > limit/16:
+		return 2 + l.held
+	case l.held > limit/strangersShare:
 		return math.MaxInt64
 	}
-	return min(l.held, 1)
+	return 1
+}
+
+// slack is how far below the limit a lineup's next eviction may go. That saves the next
+// arrivals this search, but justifies the eviction of only a few clients that are being served.
+func (l *lineup) slack(p pool, limit int64) int64 {
+	switch {
+	case l.name == strangers && l.held <= limit/strangersShare:
+		return 0
+	case l.name == latecomers || l.suspects[0].rank == ordinary && p != passing:
+		return limit / 256
+	}
+	return limit / 32
 }
 
 func anyCaller(*Caller) bool { return true }
 
 // relieve evicts eligible callers until a pool is within limit. It calls eligible with the
-// controller's mutex held.
+// controller's mutex held, and again just before each eviction.
 func (ctl *Controller) relieve(p pool, limit int64, eligible func(*Caller) bool) {
 	ctl.relieving.Lock()
 	defer ctl.relieving.Unlock()
 	lineups, total := ctl.lineUp(p, limit, eligible)
-	for total > limit-limit/32 && len(lineups) > 0 {
+	for len(lineups) > 0 {
 		worst := slices.MaxFunc(lineups, func(a, b *lineup) int { return cmp.Compare(a.blame(limit), b.blame(limit)) })
-		// Evicting to a little below the limit saves the next arrival this search, but does not
-		// justify evicting an ordinary client.
-		if len(worst.suspects) == 0 || total <= limit && worst.suspects[0].rank == ordinary && p != passing {
+		if len(worst.suspects) == 0 || total <= limit-worst.slack(p, limit) {
 			break
 		}
 		next := worst.suspects[0]
-		worst.suspects, worst.held, worst.evicted = worst.suspects[1:], worst.held-next.held, worst.evicted+1
+		worst.suspects, worst.held = worst.suspects[1:], worst.held-next.held
+		ctl.mutex.Lock()
+		spared := !eligible(next.Caller)
+		if ctl.mutex.Unlock(); spared {
+			continue
+		}
+		worst.evicted++
 		total -= next.held
 		if p != connections {
 			next.principal.Load().listening.extend(next.held, pausePerFreedMiB)
@@ -90,22 +112,28 @@ func (ctl *Controller) relieve(p pool, limit int64, eligible func(*Caller) bool)
 	}
 }
 
-// lineUp returns the candidates for eviction, grouped by principal, and the pool's recomputed
-// total. There are no candidates if the pool is within the limit.
+// lineUp returns the candidates for eviction, and the pool's recomputed total. There are none
+// if the pool is within the limit, and only strangers if those that they have too many are enough.
 func (ctl *Controller) lineUp(p pool, limit int64, eligible func(*Caller) bool) (_ []*lineup, total int64) {
-	lineups := map[*principal]*lineup{}
+	lineups := map[string]*lineup{}
 	ctl.mutex.Lock()
 	if ctl.totals[p] > limit {
+		waiting := ctl.principals[strangers]
+		onlyStrangers := waiting != nil && p != passing && ctl.taken(p) <= limit-limit/strangersShare
 		for c := range ctl.callers {
 			held, principal := c.account.held[p], c.principal.Load()
-			if total += held; held <= 0 || !eligible(c) {
+			if total += held; held <= 0 || onlyStrangers && principal != waiting || !eligible(c) {
 				continue
 			}
-			if lineups[principal] == nil {
-				lineups[principal] = &lineup{name: principal.name}
+			name := principal.name
+			if p == standing && principal != waiting && principal.held[p] <= modest[p] {
+				name = latecomers
 			}
-			lineups[principal].held += held
-			lineups[principal].suspects = append(lineups[principal].suspects, c.suspect(p))
+			if lineups[name] == nil {
+				lineups[name] = &lineup{name: name}
+			}
+			lineups[name].held += held
+			lineups[name].suspects = append(lineups[name].suspects, c.suspect(p))
 		}
 		ctl.totals[p] = total
 	}
@@ -114,12 +142,19 @@ func (ctl *Controller) lineUp(p pool, limit int64, eligible func(*Caller) bool) 
 		return nil, total
 	}
 	for _, l := range lineups {
-		slices.SortFunc(l.suspects, func(a, b suspect) int {
-			return cmp.Or(cmp.Compare(b.rank, a.rank), cmp.Compare(b.weight, a.weight), cmp.Compare(a.serial, b.serial))
-		})
-		if l.name == strangers {
-			sortBySource(l.suspects)
-		}
+		l.sort()
 	}
 	return slices.Collect(maps.Values(lineups)), total
+}
+
+func (l *lineup) sort() {
+	slices.SortFunc(l.suspects, func(a, b suspect) int {
+		if l.name == latecomers {
+			return cmp.Compare(b.serial, a.serial)
+		}
+		return cmp.Or(cmp.Compare(b.rank, a.rank), cmp.Compare(b.weight, a.weight), cmp.Compare(a.serial, b.serial))
+	})
+	if l.name == strangers {
+		sortBySource(l.suspects)
+	}
 }

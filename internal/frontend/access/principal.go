@@ -59,7 +59,7 @@ func (p *pause) extend(bytes int64, perMiB time.Duration) {
 	p.resume.Store(new(time.Now().Add(min(p.wait()+time.Duration(bytes>>10)*perMiB>>10, longestPause))))
 }
 
-// strangers is the principal of the callers that have not shown a certificate yet.
+// strangers is the principal of the callers that have not shown a certificate yet, or have no seat.
 const strangers = "(no certificate)"
 
 // join moves a caller, with its account, to a principal. It needs the controller's mutex.
@@ -75,6 +75,7 @@ func (c *Caller) join(name string) {
 		}
 	}
 	c.principal.Store(joined)
+	ctl.giants.note(c)
 	c.client.Store(&backend.Client{Name: name, Source: c.source})
 }
 

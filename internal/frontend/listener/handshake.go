@@ -42,6 +42,9 @@ func (l *Listener) shakeHands(s *socket) (_ *tls.Conn, isGRPC bool, err error) {
 	}
 	if source := access.SourceOf(s.RemoteAddr()); err == nil && h.refusal == nil {
 		l.turns.note(source, proven)
+		if s.address.Caller.Operator() {
+			l.doorman.noteOperator(source)
+		}
 	} else if h.begun {
 		l.turns.note(source, failed)
 	}
@@ -67,19 +70,21 @@ func (l *Listener) configFor(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	return config, nil
 }
 
-// ExpectProbe gives priority to the TLS handshake of the connection from a local address,
-// so that a flood of handshakes does not look like a hang to the watchdog. Call it before
-// sending on that connection. Each call replaces the last.
+// ExpectProbe gives a seat and the next turn to the connection from a local address, so that the watchdog
+// takes no crowd for a fault. Call it before sending on that connection. Only the last few calls count.
 func (l *Listener) ExpectProbe(from net.Addr) {
 	if tcp, ok := from.(*net.TCPAddr); ok {
-		l.probe.Store(tcp)
+		l.probes[l.probed.Add(1)%uint32(len(l.probes))].Store(tcp)
 	}
 }
 
 func (l *Listener) sourceOf(from net.Addr) netip.Prefix {
-	probe := l.probe.Load()
-	if tcp, ok := from.(*net.TCPAddr); ok && probe != nil && tcp.Port == probe.Port && tcp.IP.Equal(probe.IP) {
-		return ownSource
+	if tcp, ok := from.(*net.TCPAddr); ok {
+		for i := range l.probes {
+			if probe := l.probes[i].Load(); probe != nil && tcp.Port == probe.Port && tcp.IP.Equal(probe.IP) {
+				return ownSource
+			}
+		}
 	}
 	return access.SourceOf(from)
 }
@@ -101,15 +106,17 @@ type handshake struct {
 	refusal    error
 }
 
-func (h *handshake) read(conn net.Conn, buffer []byte) (int, error) {
+func (h *handshake) read(s *socket, buffer []byte) (int, error) {
 	if h.yield(); h.allowance <= 0 {
 		return 0, errors.New("the handshake is too long")
 	}
-	n, err := conn.Read(buffer)
+	n, err := s.Conn.Read(buffer)
 	if h.allowance -= n; err != nil {
 		return n, err
 	}
-	if !h.listener.turns.acquire(h.listener.sourceOf(conn.RemoteAddr()), h.begun, h.closed, h.expired) {
+	s.queued.Store(true)
+	defer s.queued.Store(false)
+	if !h.listener.turns.acquire(h.listener.sourceOf(s.RemoteAddr()), h.begun, h.closed, h.expired) {
 		return 0, errors.New("the handshake ended while it waited for a turn")
 	}
 	h.inTurn, h.begun = true, true

@@ -10,7 +10,7 @@ import (
 // received bytes that nobody reads. Package rpc looks at its connections from within.
 //
 // Invariant: what a client sends is read.
-// Restored: after rpc.HungLooks looks without progress the socket is shut down, and the client
+// Restored: after [rpc.Patience] looks without progress the socket is shut down, and the client
 // reconnects. Nothing is owed while the client is not reading.
 func (l *Listener) endUnreadConnections(witness func() (ended int)) {
 	for {

@@ -20,7 +20,7 @@ func TestBytesBehindAJSONWatchAreNoHang(t *testing.T) {
 	serving.Go(func() { port.Serve(listener) })
 	defer serving.Wait()
 	defer port.Close()
-	address, look := listener.Addr().String(), lookAtSockets(listener.Addr(), port.answeringJSON)
+	address, look := listener.Addr().String(), lookAtSockets(listener.Addr(), port.mayLieUnread)
 	conn := must(net.Dial("tcp", address))
 	defer conn.Close()
 	conn.SetDeadline(time.Now().Add(timeout))

@@ -63,17 +63,8 @@ func withEtcd(t testing.TB, config Config) Config {
 
 // serve returns the address of a new port.
 func serve(t testing.TB, config Config) string {
-	config = withEtcd(t, config)
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	port, served := New(config), make(chan error)
-	go func() { served <- port.Serve(listener) }()
-	t.Cleanup(func() {
-		port.Close()
-		if err := <-served; err != nil {
-			t.Error(err)
-		}
-	})
-	return listener.Addr().String()
+	_, address := start(t, config)
+	return address
 }
 
 func dial(t testing.TB, address string, security credentials.TransportCredentials) *grpc.ClientConn {

@@ -14,12 +14,14 @@ import (
 // route finds out who a new connection is and what it speaks, and hands it to that server.
 func (l *Listener) route(s *socket, toHTTP *handoff) {
 	conn, isGRPC, err := l.greet(s)
+	if err == nil {
+		err = l.seat(s, conn, isGRPC)
+	}
 	switch {
 	case err != nil:
 		conn.Close()
 	case !isGRPC:
-		var descriptor int
-		_ = s.raw.Control(func(fd uintptr) { descriptor = int(fd) }) // it fails only if the socket is closed
+		descriptor := s.descriptor()
 		l.json.Store(descriptor, s)
 		context.AfterFunc(s.open, func() { l.json.CompareAndDelete(descriptor, s) })
 		s.address.Sender = s
@@ -30,9 +32,12 @@ func (l *Listener) route(s *socket, toHTTP *handoff) {
 	}
 }
 
-// answeringJSON reports whether a socket speaks HTTP/1.1 and is not being read. That protocol reads
-// what follows a request only once it has answered, and a watch or a lock may take for ever.
-func (l *Listener) answeringJSON(descriptor int) bool {
+// mayLieUnread reports whether a socket waits for a turn to shake hands, which has its own time limit, or speaks HTTP/1.1 and is not
+// being read. That protocol reads what follows a request only once it has answered, and a watch or a lock may take for ever.
+func (l *Listener) mayLieUnread(descriptor int) bool {
+	if s, found := l.shaking.Load(descriptor); found && s.(*socket).queued.Load() {
+		return true
+	}
 	s, found := l.json.Load(descriptor)
 	return found && !s.(*socket).reading.Load()
 }
@@ -49,6 +54,12 @@ func (l *Listener) greet(s *socket) (conn net.Conn, isGRPC bool, err error) {
 	if l.tls == nil {
 		isGRPC, err = startsHTTP2(s.raw)
 		return s, isGRPC, err
+	}
+	descriptor := s.descriptor()
+	l.shaking.Store(descriptor, s)
+	defer l.shaking.CompareAndDelete(descriptor, s)
+	if err := l.refuseEarly(s); err != nil {
+		return s, false, err
 	}
 	if err := s.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return s, false, err

@@ -29,8 +29,8 @@ type socket struct {
 	open context.Context
 	// polled is set once package rpc has the connection, and does the pacing and counting.
 	polled bool
-	// reading is set while Read runs.
-	reading atomic.Bool
+	// reading is set while Read runs, and queued while a handshake waits for a turn.
+	reading, queued atomic.Bool
 }
 
 // closer lets a handshake that waits for a turn notice that the access controller has evicted it.
@@ -51,7 +51,7 @@ func (l *Listener) enter(conn net.Conn) *socket {
 	}
 	polled := poll.Wrap(conn)
 	open, notify := context.WithCancel(context.Background())
-	caller := l.controller.Enter(closer{polled, notify}, conn.RemoteAddr(), cost)
+	caller := l.controller.Arrive(closer{polled, notify}, conn.RemoteAddr(), cost)
 	s := &socket{Conn: polled, open: open}
 	s.address.Addr, s.address.Caller = conn.LocalAddr(), caller
 	return s
@@ -59,6 +59,11 @@ func (l *Listener) enter(conn net.Conn) *socket {
 
 func (s *socket) LocalAddr() net.Addr { return &s.address }
 func (s *socket) Close() error        { return s.address.Caller.Close() }
+
+func (s *socket) descriptor() (descriptor int) {
+	_ = s.raw.Control(func(fd uintptr) { descriptor = int(fd) }) // it fails only if the socket is closed
+	return descriptor
+}
 
 // Presence implements [backend.Sender] for HTTP/1.1, where a client gives up by closing its connection.
 // It asks the kernel, since package http learns of that only when it has read so far.
@@ -76,7 +81,7 @@ func (s *socket) Presence() backend.Presence {
 
 func (s *socket) Read(buffer []byte) (int, error) {
 	if s.handshake != nil {
-		return s.handshake.read(s.Conn, buffer)
+		return s.handshake.read(s, buffer)
 	} else if s.polled {
 		return s.Conn.Read(buffer)
 	}

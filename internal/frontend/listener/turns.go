@@ -94,6 +94,12 @@ func (t *turns) note(address netip.Prefix, shown repute) {
 	t.record.note(address, shown)
 }
 
+func (t *turns) reputeOf(address netip.Prefix) repute {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.record.of(address)
+}
+
 // next returns the source whose turn it is, or nil if none waits.
 func (t *turns) next() *source {
 	if own := t.sources[ownSource]; own != nil {

@@ -18,13 +18,17 @@ type unread struct{ inode, read uint64 }
 // sockets too, since corruption may have made the process forget one.
 func lookAtSockets(listener net.Addr, excused func(descriptor int) bool) func() int {
 	var waited map[unread]int
+	var crowd int
 	address, _ := listener.(*net.TCPAddr)
 	return func() (ended int) {
-		before := waited
-		waited = map[unread]int{}
+		before, patience := waited, rpc.Patience(crowd)
+		waited, crowd = map[unread]int{}, 0
 		for _, descriptor := range readable() {
 			if socket, found := unreadAt(descriptor, address); found && !excused(descriptor) {
-				if waited[socket] = before[socket] + 1; waited[socket] >= rpc.HungLooks && ended < rpc.MaxHung {
+				if waited[socket] = before[socket] + 1; waited[socket] >= rpc.HungLooks/2 {
+					crowd++
+				}
+				if waited[socket] >= patience && ended < rpc.MaxHung {
 					_ = unix.Shutdown(descriptor, unix.SHUT_RDWR) // it may have ended already
 					ended++
 				}

@@ -14,7 +14,7 @@ import (
 // Invariant: a connection's numbers are sound, its lists have every call with something to do, and each
 // request is answered.
 // Restored: a look makes the lists anew. It ends a connection whose numbers are not sound, or that has owed
-// an answer for HungLooks looks, and the client reconnects. If a loop itself hangs, Run fails.
+// an answer for [Patience] looks, and the client reconnects. If a loop itself hangs, Run fails.
 const (
 	// LookInterval is the time between two looks.
 	LookInterval = time.Second
@@ -24,7 +24,18 @@ const (
 	// MaxHung bounds the connections that one look ends as hung. Corruption affects only a
 	// few. If all seem hung the replica is overloaded, and a wave of new handshakes would not help.
 	MaxHung = 16
+	// crowdLooks replaces HungLooks while more than MaxHung connections wait.
+	crowdLooks = 3 * HungLooks
 )
+
+// Patience is the looks after which a connection has hung, when so many have waited for half of HungLooks. A crowd
+// most likely waits for the processor, and to end its connections would only add their handshakes.
+func Patience(waiting int) int {
+	if waiting > MaxHung {
+		return crowdLooks
+	}
+	return HungLooks
+}
 
 // A checked number keeps its negative beside it. Adding changes both, so damage to either stays visible.
 type checked struct{ number, negative int32 }
@@ -68,14 +79,19 @@ func (l *loop) orderLook() {
 }
 
 func (l *loop) look() {
-	now, hung := time.Now(), 0
+	now, hung, patience := time.Now(), 0, Patience(l.waiting)
+	l.waiting = 0
 	inLine := map[*conn]bool{}
 	for _, c := range l.line {
 		inLine[c] = true
 	}
 	for c := range l.conns {
 		c.inLine = inLine[c]
-		if c.look(now) && hung < MaxHung {
+		waited := c.look(now)
+		if waited >= HungLooks/2 {
+			l.waiting++
+		}
+		if waited >= patience && hung < MaxHung {
 			hung++
 			c.damaged()
 		}
@@ -95,8 +111,8 @@ func (c *Call) sound() bool {
 	return c.id.sound() && c.credit.sound() && c.missing.sound() && c.window.sound()
 }
 
-// look reports whether the connection has hung.
-func (c *conn) look(now time.Time) (hung bool) {
+// look returns for how many looks the connection has owed an answer.
+func (c *conn) look(now time.Time) (waited int) {
 	if !c.latest.sound() || !c.window.sound() || !c.firstWindow.sound() || !c.received.sound() {
 		c.damaged()
 	}
@@ -120,11 +136,13 @@ func (c *conn) look(now time.Time) (hung bool) {
 		call.enlist()
 		lasting := call.lasting.Load()
 		if call.begun && !call.finished && !lasting && call.inflated == nil {
-			call.waited = min(call.waited, HungLooks) + 1
+			call.waited = min(call.waited, crowdLooks) + 1
 		}
-		hung = hung || !lasting && !call.finished && call.waited >= HungLooks
+		if !lasting && !call.finished {
+			waited = max(waited, int(call.waited))
+		}
 		awaited = awaited || call.missing.value() > 0 || len(call.outbox) > 0 || lasting && call.held.Load() > 0
 	}
 	c.awaited.Store(awaited)
-	return hung
+	return waited
 }

@@ -1,0 +1,106 @@
+package listener
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http2"
+
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
+)
+
+// This file turns newcomers away from a port that is full.
+
+// seat admits a connection whose client and protocol are known, or else tells it why not.
+func (l *Listener) seat(s *socket, conn net.Conn, isGRPC bool) error {
+	from := s.RemoteAddr()
+	if l.sourceOf(from) == ownSource {
+		s.address.Caller.SeatAnyway(from)
+		return nil
+	}
+	err := s.address.Caller.Seat(from, onThisMachine(s.Conn))
+	if err == nil {
+		return nil
+	}
+	// None of these writes matters enough to check: the connection is closed either way.
+	_ = s.SetDeadline(time.Now().Add(lingering))
+	if isGRPC {
+		// No settings come first. gRPC would take those for success, and dial again without its pause.
+		_ = http2.NewFramer(conn, nil).WriteGoAway(0, http2.ErrCodeRefusedStream, []byte("keelhaul: "+err.Error()))
+	} else {
+		body := fmt.Sprintf(`{"error":"unavailable","code":14,"message":%q}`+"\n", err.Error())
+		_, _ = fmt.Fprintf(conn, "HTTP/1.1 503 Service Unavailable\r\nContent-Type: application/json\r\nContent-Length: %d\r\n"+
+			"Retry-After: 1\r\nConnection: close\r\n\r\n%s", len(body), body)
+	}
+	l.turnAway(s)
+	return err
+}
+
+// userCanceled is the alert for a handshake that ends through no fault of the protocol. TLS has none for a full server.
+const userCanceled = "\x15\x03\x03\x00\x02\x02\x5a"
+
+// refuseEarly spares the handshake of a newcomer that would be refused after it, to judge by its address.
+func (l *Listener) refuseEarly(s *socket) error {
+	source := access.SourceOf(s.RemoteAddr())
+	if !l.controller.Full() || onThisMachine(s.Conn) || l.turns.reputeOf(source) == untried || l.doorman.mayBeOperator(source) {
+		return nil
+	}
+	_ = s.SetDeadline(time.Now().Add(lingering))
+	_, _ = io.WriteString(s.Conn, userCanceled) // it is closed either way
+	l.turnAway(s)
+	return access.ErrFull
+}
+
+// A doorman says which addresses that have been seen before are worth a handshake at a port that is full.
+//
+// Restored: whatever it has forgotten, an operator's attempt may pass as a sample, and is then remembered.
+type doorman struct {
+	mutex     sync.Mutex
+	operators map[netip.Prefix]struct{}
+	sampled   time.Time
+}
+
+// An operator may share an address with other clients, so one newcomer in each sampleInterval is heard anyway.
+const sampleInterval = 50 * time.Millisecond
+
+func (d *doorman) noteOperator(source netip.Prefix) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.operators == nil || len(d.operators) >= remembered {
+		d.operators = map[netip.Prefix]struct{}{}
+	}
+	d.operators[source] = struct{}{}
+}
+
+func (d *doorman) mayBeOperator(source netip.Prefix) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if _, known := d.operators[source]; known {
+		return true
+	} else if time.Since(d.sampled).Abs() < sampleInterval {
+		return false
+	}
+	d.sampled = time.Now()
+	return true
+}
+
+// lingering is how long a client has to read its refusal. To close a socket with bytes unread would reset it.
+const lingering = time.Second
+
+func (l *Listener) turnAway(s *socket) {
+	if l.config.Full != nil {
+		l.config.Full()
+	}
+	_ = s.CloseWrite()
+	_, _ = io.CopyN(io.Discard, s.Conn, maxHandshakeBytes)
+}
+
+func onThisMachine(conn net.Conn) bool {
+	from, isTCP := conn.RemoteAddr().(*net.TCPAddr)
+	to, _ := conn.LocalAddr().(*net.TCPAddr)
+	return isTCP && to != nil && from.IP.Equal(to.IP)
+}

@@ -1,0 +1,113 @@
+package listener
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/net/http2"
+
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/frontend/rpc"
+)
+
+// dialFrom connects from 127.0.0.host.
+func dialFrom(t testing.TB, host byte, address string) net.Conn {
+	conn := must((&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, host)}}).Dial("tcp", address))
+	t.Cleanup(func() { conn.Close() })
+	conn.SetDeadline(time.Now().Add(timeout))
+	return conn
+}
+
+// greeting returns nil once the port has sent its settings.
+func greeting(conn net.Conn) error {
+	if _, err := io.WriteString(conn, http2.ClientPreface); err != nil {
+		return err
+	}
+	frame, err := http2.NewFramer(nil, conn).ReadFrame()
+	if refusal, is := frame.(*http2.GoAwayFrame); is {
+		return errors.New(string(refusal.DebugData()))
+	}
+	return err
+}
+
+func TestAFullPortSaysSoAndKeepsItsClients(t *testing.T) {
+	const seats = 124
+	var refused, evicted atomic.Int32
+	authority := newIssuer()
+	config := authority.port(t, access.Config{Limits: access.Limits{Connections: 128}, Evicted: func(string, int) { evicted.Add(1) }})
+	config.Full = func() { refused.Add(1) }
+	_, address := start(t, config)
+	connect := func(host byte, name string, all bool) error {
+		conn := tls.Client(dialFrom(t, host, address), authority.client(name, all))
+		err := greeting(conn)
+		if err != nil {
+			conn.Close()
+			for config.Access.Held().Connections > seats { // strangers would be evicted for the next
+				time.Sleep(time.Millisecond)
+			}
+		}
+		return err
+	}
+	for i := range seats {
+		if err := connect(2, fmt.Sprint("rtu-", i), false); err != nil {
+			t.Fatal(i, err)
+		}
+	}
+	if err := connect(3, "late", false); err == nil || !strings.Contains(err.Error(), "full of clients") {
+		t.Fatal("a newcomer from a new address: ", err)
+	}
+	for end := time.Now().Add(timeout); !strings.Contains(fmt.Sprint(connect(3, "late", false)), "tls: user canceled"); {
+		if time.Now().After(end) {
+			t.Fatal("each of its attempts costs a handshake")
+		}
+	}
+	time.Sleep(sampleInterval)
+	if err := connect(2, "operator", true); err != nil || evicted.Load() > 0 || refused.Load() < 2 {
+		t.Error("an operator at the fleet's address: ", err, evicted.Load(), refused.Load())
+	}
+}
+
+func TestAFullPortRefusesJSONButNotItsOwnProbe(t *testing.T) {
+	port, address := start(t, Config{Backend: newBackend(t), Access: access.New(access.Config{Limits: access.Limits{Connections: 64}})})
+	for range 62 {
+		if err := greeting(dialFrom(t, 1, address)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	response := must(http.Post("http://"+address+"/v3/kv/range", "application/json", strings.NewReader("{}")))
+	defer response.Body.Close()
+	if body := string(must(io.ReadAll(response.Body))); response.StatusCode != http.StatusServiceUnavailable || !strings.Contains(body, "full of clients") {
+		t.Error(response.Status, body)
+	}
+	probe := dialFrom(t, 1, address)
+	port.ExpectProbe(probe.LocalAddr())
+	port.ExpectProbe(new(net.TCPAddr))
+	if err := greeting(probe); err != nil {
+		t.Error("the probe: ", err)
+	}
+}
+
+func TestAHandshakeThatWaitsForItsTurnIsNotHung(t *testing.T) {
+	waitsForLooks(t)
+	authority := newIssuer()
+	port, address := start(t, authority.port(t, access.Config{}))
+	time.AfterFunc((rpc.HungLooks+3)*rpc.LookInterval, takeAllTurns(port))
+	if err := greeting(tls.Client(dialFrom(t, 2, address), authority.client("rtu", false))); err != nil {
+		t.Error(err)
+	}
+}
+
+func takeAllTurns(port *Listener) (giveOne func()) {
+	port.turns.mutex.Lock()
+	defer port.turns.mutex.Unlock()
+	port.turns.free = 0
+	return port.turns.release
+}
