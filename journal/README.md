@@ -188,6 +188,7 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [Bear a long queue while it may pass, and keep it short in an overload](clients/bear-a-queue-until-it-lasts.md) | Retries and copies kept a group behind for good, and one fixed aim throttled a slow group. |
 | [In an overload, admit what the group can serve in 120 ms](clients/admit-what-can-be-served-in-120-ms.md) | The quickest batch said little about the rest, whose clients sent copies. |
 | [A replica measures its lag by the clock, and then sends its clients away](clients/measure-lag-by-the-clock.md) | A starved process loses the ticks and polls that it would count. |
+| [A full port refuses the newcomer](clients/a-full-port-refuses-the-newcomer.md) | In a fleet, a client that is evicted comes back and evicts the next. |
 
 ## Security
 

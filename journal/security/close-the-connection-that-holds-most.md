@@ -24,6 +24,7 @@ and several fixes for the starved replica failed.
 All figures are of one replica, on six cores of a busy machine, unless they say otherwise.
 
 **Since then.** The charges stand, but the meter that guessed them is gone: the port [counts its own buffers](../speed/one-loop-for-clients.md).
+Among clients that are alike, [the newcomer is refused](../clients/a-full-port-refuses-the-newcomer.md).
 
 ## The meter
 
