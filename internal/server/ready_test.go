@@ -9,6 +9,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/local"
 )
 
 // whileServing runs a plot in simulated time, on a server whose node does not run.
@@ -50,11 +51,16 @@ func TestAStarvedReplicaIsNotReady(t *testing.T) {
 	})
 }
 
+// rationed is a server whose ration for cold keys is spent.
+type rationed struct{ *server }
+
+func (rationed) Admits([]byte) bool { return false }
+
 func TestKnownBugAWarmingReplicaIsReadyThoughItRefusesSomeRequests(t *testing.T) {
 	whileServing(t, func(t *testing.T, s *server, view consensus.View) {
 		view.Cold = true
 		s.view.Store(&view)
-		s.batcher.Admits = func([]byte) bool { return false } // as once the ration for cold keys is spent
+		s.batcher = local.New(rationed{s}, s.config, s.access, nil)
 		var refusal error
 		if s.ready() == nil {
 			s.batcher.Submit(backend.Request{ReadOnly: true}, func(_ backend.Reply, err error) { refusal = err })

@@ -8,4 +8,4 @@
 
 **Fix.** A sample may have 240 ms.
 
-**Test.** `TestReplicaThatLagsAndForwardsSlowlySendsItsClientsElsewhere`, in `internal/frontend/batcher`, goes through the average.
+**Test.** `TestAReplicaThatLagsKeepsItsClientsOnlyWhileItForwardsQuickly`, now in `internal/frontend/admission`, goes through the average.

@@ -16,7 +16,7 @@ doubt, since its clients must be free to try another, or be told why.
 
 We also let the fetch keep a longer queue, of 100 ms. That gained 4 s of 32 in one run, which is within the spread, and would delay heartbeats on thin links. It was not kept.
 
-**Test.** `TestCallsAreRationedOnlyWhileTheWholeGroupRecovers`. [The runs](../results/2027-01-06-resets-and-refills.md) have the times.
+**Test.** `TestFewCallsAreReadInALongOutage`, since [one rule](../clients/one-rule-for-overload.md) has replaced that ration. [The runs](../results/2027-01-06-resets-and-refills.md) have the times.
 
 **Cost.** During such a recovery a busy replica answers many calls with `too many requests`, which clientv3 does not retry. Those of the last seconds might otherwise have
 succeeded on a retry.

@@ -45,6 +45,8 @@ With those, and against a peak measured afresh at 51,000, one run of 8 s served 
 That a stall should earn retries: retries are what keeps a group down, and a place in the queue is a retry that costs no packet.
 That a replica could save its bare acknowledgement of a request, with `TCP_QUICKACK` off. Linux holds one for 40 ms at most: a call took 1.0 segments if its reply took 20 ms, and 2.0 at 60 or 120.
 
+*Since then* this rule has been [replaced](one-rule-for-overload.md). Its model had no sockets, and the real server still collapsed.
+
 ## What it does not cure
 
 - With values of 1.5 KB on 30 Mbit/s, twice the peak of `writes` and its copies filled the links alone. Heartbeats were lost, and replicas that thought themselves cut off invited retries. Almost nothing was served.

@@ -2,6 +2,8 @@
 
 2027-01-08
 
+**Correction, 2027-01-09.** This page blames the rig, wrongly. With a wire that keeps time [the server collapsed by itself](../clients/one-rule-for-overload.md), since calls had no age while they lay in their sockets.
+
 [Long runs near the peak](../storage/saves-get-what-the-log-leaves.md) had failed up to 98% of requests on a busy host. Does a group come back by itself when its host does?
 `bench/measure starve --victims 9` gives every replica a tenth of the time. These are single runs on a quiet machine, with 20,000 stock clients. The first two were of `3b33526` with 150 MB,
 and the others of `e75c0e9` with 70 MB, and with the fault cut to 5 s. All had a probe.

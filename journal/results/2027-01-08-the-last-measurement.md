@@ -30,7 +30,7 @@
 After the power cut, groups 1 and 3 took a write in 8.2 and 6.3 s, and four fifths of the load in 22 and 14 s. They lost no lease. At 32 s they were still warming, and failing over 1% of requests.
 The rig's wire was over 100 ms late in both, and its generator 2.9 and 0.9 s. Our limit of 375 s for the whole run ended group 2 during its power cut's window, which so has no result.
 
-**Group 2 collapsed in the sixth second at 100,000 ops/s,** and did not recover within that window. The wire was over 100 ms late there too, and the generator 1.8 s. We do not know which gave way first.
+**Group 2 collapsed in the sixth second at 100,000 ops/s,** and did not recover within that window. The wire was over 100 ms late there too, and the generator 1.8 s. We do not know which gave way first. Later the server was found to [collapse by itself](../clients/one-rule-for-overload.md).
 
 Time allowed only one run of `ad3443f`, just before group 1, and only that group had `starve`. Groups 2 and 3 ran on another machine of the same kind. So this is not three runs in turns.
 [An earlier quiet run](2027-01-08-a-full-minute-against-ad3443f.md) of `ad3443f` had a p99 of 274 ms, and 250 µs.

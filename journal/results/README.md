@@ -62,7 +62,7 @@ Three pages sum up the runs until `ad3443f`: [the 77 promises](2027-01-07-the-77
 | 2027-01-08 | [The peak against etcd](2027-01-08-the-peak-against-etcd.md) | `0bb2b72` | 7.7, 4.4 and 7.1 times. **The first two missed their aims** |
 | 2027-01-08 | [A full minute against `ad3443f`](2027-01-08-a-full-minute-against-ad3443f.md) | `793ef25` | p99 of 70 to 91 ms against 274; **the targets for it and for CPU were missed** |
 | 2027-01-08 | [The last measurement](2027-01-08-the-last-measurement.md) | `29265a2`, `0f75b67` | `grid`, `reads` and the power cut at 2 GB; the peak; the interfaces. **CPU, `writes` and 100,000 ops/s missed their targets** |
-| 2027-01-08 | [After all nine replicas are starved](2027-01-08-after-all-nine-are-starved.md) | `3b33526`, `e75c0e9` | `grid` at 50,000 is back in 2 s; **loads near the peak take 27 s or more**, probably because of the rig |
+| 2027-01-08 | [After all nine replicas are starved](2027-01-08-after-all-nine-are-starved.md) | `3b33526`, `e75c0e9` | `grid` at 50,000 is back in 2 s; **loads near the peak take 27 s or more**. The page blames the rig, but it was the server |
 | 2027-01-08 | [One replica at 2 GB and at 20 GB](2027-01-08-one-replica-at-20-gb.md) | `3b33526` | None failed at 20 GB. **The first write after a power cut took 10.2 s** |
 | 2027-01-09 | [A second test of the clients](2027-01-09-second-test-of-the-clients.md) | `5f26434` | **Six faults,** five of them in Python and C; no wrong answer in 173,469 under 150 faults |
 | 2027-01-09 | [A second test of the tools](2027-01-09-second-test-of-the-tools.md) | `5f26434` | **Nine faults;** no loss in 81 changes of members, 41 interrupted upgrades and 203 restores |

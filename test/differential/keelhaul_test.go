@@ -70,7 +70,7 @@ func startInProcess(t *testing.T) []string {
 	t.Cleanup(broker.Close)
 	socket, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
-	etcd := etcdapi.New(backend, broker, nil)
+	etcd := etcdapi.New(backend, broker)
 	port := listener.New(listener.Config{Backend: backend, APIs: []listener.API{etcd}, HTTP: etcd.JSON()})
 	go port.Serve(socket)
 	t.Cleanup(port.Close)

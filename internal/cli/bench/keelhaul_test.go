@@ -45,7 +45,7 @@ func serveKeelhaul(t *testing.T, group backend.Backend) (address string) {
 		t.Fatal(err)
 	}
 	broker := watch.NewBroker(group)
-	port := listener.New(listener.Config{Backend: group, APIs: []listener.API{etcdapi.New(group, broker, nil), nativeapi.New(group, broker)}})
+	port := listener.New(listener.Config{Backend: group, APIs: []listener.API{etcdapi.New(group, broker), nativeapi.New(group, broker)}})
 	go port.Serve(socket)
 	t.Cleanup(func() { port.Close(); broker.Close() })
 	return socket.Addr().String()

@@ -224,7 +224,6 @@ func (ctl *Controller) review() {
 			dismissed = append(dismissed, c)
 		}
 	}
-	ctl.findGreedy()
 	maps.DeleteFunc(ctl.principals, func(_ string, p *principal) bool {
 		return p.held[connections] == 0 && p.listening.wait()+p.largeWrites.wait() == 0
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 )
@@ -18,6 +19,10 @@ type Address struct {
 	Custody   *Custody
 	// Sender may be nil. It knows that a call's client has left before the call's context does.
 	Sender backend.Sender
+	// Age may be nil. It says how long ago the latest bytes of an HTTP connection reached its socket.
+	Age func() time.Duration
+	// begun is set once the call has made a request.
+	begun bool
 	// Guard may be nil. The end of each large write leaves only if the latest check that
 	// it was given, unless that is nil, passes.
 	Guard func(intact func() bool)
@@ -51,6 +56,24 @@ func AddressOf(ctx context.Context) *Address {
 		return address
 	}
 	return &Address{Caller: new(Caller)}
+}
+
+// Precheck is [Caller.Precheck] for a call in HTTP.
+func (a *Address) Precheck(to backend.Backend, renewal bool) error {
+	arrived := time.Now()
+	if a.Age != nil {
+		arrived = arrived.Add(-a.Age())
+	}
+	return a.Caller.Precheck(to, renewal, arrived)
+}
+
+// Begin returns the Arrived of the next request of a call that has passed a precheck. Only its first is
+// judged, and as new: the time to send and decode a large one would not shrink with retries.
+func (a *Address) Begin() (arrived time.Time) {
+	if !a.begun {
+		a.begun, arrived = true, time.Now()
+	}
+	return arrived
 }
 
 // callSender is the client of a call that has a context.

@@ -68,7 +68,6 @@ type Controller struct {
 	giants     giants
 	// heaviest is the principal that holds most passing bytes.
 	heaviest *principal
-	flooded  atomic.Bool
 	shut     bool
 	top      top.Meter
 

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"net"
 	"net/url"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -241,28 +240,4 @@ func TestRefusedLargeWritesDoNotFillTheLog(t *testing.T) {
 			t.Error("a small write was held back")
 		}
 	})
-}
-
-func TestOnlyThoseWhoAskFarLessThanAFloodAreModest(t *testing.T) {
-	for _, test := range []struct {
-		heavy   []int
-		crowd   int
-		flooded bool
-	}{
-		{[]int{3000}, 2000, true}, {[]int{5000, 4000, 1000}, 100, true}, {[]int{1500}, 2000, false}, {[]int{500}, 100, false},
-	} {
-		ctl, callers := New(Config{}), []*visitor(nil)
-		for host, requests := range slices.Concat(test.heavy, slices.Repeat([]int{test.crowd / 100}, 100)) {
-			callers = append(callers, enter(ctl, byte(host)))
-			for range requests {
-				callers[host].CountRequest()
-			}
-		}
-		ctl.review()
-		for host, caller := range callers {
-			if caller.Modest() != (test.flooded && host >= len(test.heavy)) {
-				t.Fatalf("%+v: client %d is judged wrongly", test, host)
-			}
-		}
-	}
 }

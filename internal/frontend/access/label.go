@@ -26,7 +26,7 @@ func (c *Caller) send(to backend.Backend, request backend.Request, done func(bac
 		} else if labelled, err := c.labelled(wrapped, reply.Wrapped, client, owner); err != nil {
 			done(backend.Reply{}, err)
 		} else {
-			to.Submit(backend.Request{Wrapped: labelled, Owner: owner, Client: client, Admitted: true, Modest: c.Modest(), Sender: sender}, done)
+			to.Submit(backend.Request{Wrapped: labelled, Owner: owner, Client: client, Sender: sender}, done)
 		}
 	})
 }

@@ -17,9 +17,6 @@ type principal struct {
 	held [pools]int64
 	// wanted is whether one of its replies has found no room since the last review.
 	wanted bool
-	// requested is a measure of its requests since the last review.
-	requested atomic.Int64
-	greedy    atomic.Bool
 	// charged is the bytes that it has been charged since Pace last asked whether the runtime is
 	// behind, and evicted is whether it has lost a connection since.
 	charged atomic.Uint64
@@ -79,31 +76,12 @@ func (c *Caller) join(name string) {
 	c.client.Store(&backend.Client{Name: name, Source: c.source})
 }
 
-// findGreedy marks the principals that have made at least an eighth as many requests as the busiest. They
-// are a flood if it has made very many, and they have made half of all.
-func (ctl *Controller) findGreedy() {
-	const many = 1000
-	var highest, greedy, all int64
-	for _, principal := range ctl.principals {
-		highest = max(highest, principal.requested.Load())
-	}
-	for _, principal := range ctl.principals {
-		requested := principal.requested.Swap(0)
-		if all += requested; requested >= highest/8 {
-			greedy += requested
-		}
-		principal.greedy.Store(requested >= highest/8)
-	}
-	ctl.flooded.Store(highest >= many && greedy >= all/2)
-}
-
-// CountRequest counts a request that is not submitted towards its principal's share of all requests.
+// CountRequest tells [Caller.Top] of a request that is not submitted.
 func (c *Caller) CountRequest() { c.countRequest(&backend.Request{ReadOnly: true}) }
 
 func (c *Caller) countRequest(request *backend.Request) {
 	if c.controller != nil {
 		principal := c.principal.Load()
-		principal.requested.Add(int64(1 + len(request.Wrapped)>>10))
 		name := principal.name
 		if request.Client != nil && request.Client.Name != "" {
 			name = request.Client.Name
@@ -118,9 +96,4 @@ func (c *Caller) Top(ctx context.Context, request *pb.TopRequest) (*pb.TopRespon
 		return new(pb.TopResponse), err
 	}
 	return c.controller.top.Measure(ctx, request)
-}
-
-// Modest reports whether the caller competes with a flood, and has no part in it.
-func (c *Caller) Modest() bool {
-	return c.controller != nil && c.controller.flooded.Load() && !c.principal.Load().greedy.Load()
 }

@@ -305,16 +305,8 @@ func (ctl *Controller) refresh() {
 	}
 }
 
-// first puts requests ahead of the clients', so that a flood does not hold up a look.
-type first struct{ backend.Backend }
-
-func (f first) Submit(request backend.Request, done func(backend.Reply, error)) {
-	request.Modest, request.First = true, true
-	f.Backend.Submit(request, done)
-}
-
 func ask(group backend.Backend, request *pb.RevocationsRequest) (*pb.RevocationsResponse, error) {
-	response, err := backend.Ask(context.Background(), first{group}, &pb.Request{Op: &pb.Request_Revocations{Revocations: request}})
+	response, err := backend.Ask(context.Background(), backend.Urgent{Backend: group}, &pb.Request{Op: &pb.Request_Revocations{Revocations: request}})
 	if err != nil {
 		return nil, err
 	}

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/replica/pace"
 )
@@ -13,6 +12,7 @@ import (
 // host is a destination that takes every batch, and only notes it.
 type host struct {
 	condition Condition
+	refusal   error
 	sent      []sent
 	tickets   Ticket
 }
@@ -22,7 +22,7 @@ type sent struct {
 	ticket Ticket
 }
 
-func (h *host) Refusal() error       { return nil }
+func (h *host) Refusal() error       { return h.refusal }
 func (h *host) Condition() Condition { return h.condition }
 func (h *host) Wake()                {}
 func (h *host) Takes(bool) bool      { return true }
@@ -42,8 +42,8 @@ func (h *host) cut(b *Batcher, now time.Time) ([]sent, bool) {
 }
 
 func newBatcher() (*Batcher, *host) {
-	h := &host{condition: Condition{Serving: true}}
-	return New(h, access.New(access.Config{}), nil), h
+	h := new(host)
+	return New(h, nil), h
 }
 
 // No consensus node runs here, so the queues fill however fast the machine is.
@@ -94,7 +94,7 @@ func TestFewLargeWritesArePendingAndAModestOneGoesFirst(t *testing.T) {
 	if len(mail) != maxPendingBytes>>20 {
 		t.Fatalf("%d batches leave", len(mail))
 	}
-	f.Submit(backend.Request{Wrapped: make([]byte, batchBytes), Modest: true}, nil)
+	f.Submit(backend.Request{Wrapped: make([]byte, batchBytes), Client: &backend.Client{Name: "modest"}}, nil)
 	f.Complete(mail[0].ticket, nil, nil, ErrUnanswered)
 	if next, _ := h.cut(f, time.Now()); len(next) != 1 || next[0].MaxBytes >= 1<<20 {
 		t.Error("the modest write is not the next to leave")
@@ -140,7 +140,7 @@ func TestClosedBatcherRefusesAtOnce(t *testing.T) {
 	f, _ := newBatcher()
 	f.Close()
 	var got error
-	if f.Submit(backend.Request{Modest: true}, func(_ backend.Reply, err error) { got = err }); !errors.Is(got, errStopping) {
+	if f.Submit(backend.Request{}, func(_ backend.Reply, err error) { got = err }); !errors.Is(got, errStopping) {
 		t.Error(got)
 	}
 }

@@ -1,6 +1,9 @@
 package batcher
 
-import "github.com/keelhaul/keelhaul/internal/kv/kvapi"
+import (
+	"github.com/keelhaul/keelhaul/internal/frontend/admission"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
+)
 
 // A Destination is where a batcher's batches go. No method may block, or call the batcher.
 type Destination interface {
@@ -14,14 +17,10 @@ type Destination interface {
 
 // Condition is all that a batcher knows of its destination.
 type Condition struct {
-	// Serving is set while it runs requests itself, on a whole and current state, and Repairing while that state is being repaired.
-	Serving, Repairing bool
-	// Behind is set while other replicas are further on, and Lagging once that has lasted.
-	Behind, Lagging bool
-	// Cold is set while some keys have yet to be read from disk.
-	Cold bool
-	// Recovering is set while the whole group takes no requests, so that a client would do no better elsewhere.
-	Recovering bool
+	// Standing says whether clients would do better elsewhere.
+	Standing admission.Standing
+	// Repairing is set while its state is being repaired or lags. Replies then tell clients to prefer another replica.
+	Repairing bool
 	// Applying is set while committed writes wait for the state machine.
 	Applying bool
 }

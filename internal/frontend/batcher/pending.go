@@ -18,6 +18,8 @@ type pendingBatch struct {
 	bytes    int
 	// settled counts the calls that Settle has ended, and answered those of them that had a reply.
 	settled, answered int
+	// waiting is how many requests the batcher had when the batch left.
+	waiting int
 	// gathered is when the batch's calls began to queue, and sent is when the batch left.
 	gathered, sent time.Time
 }
@@ -55,7 +57,7 @@ func (b *Batcher) Cut(out Outlet, now time.Time) (more bool) {
 				break
 			}
 			ticket, bytes := out.Send(Batch{ReadOnly: readOnly, MaxBytes: size, calls: calls})
-			b.pending[ticket] = &pendingBatch{calls: calls, others: count, readOnly: readOnly, bytes: bytes, gathered: q.since, sent: now}
+			b.pending[ticket] = &pendingBatch{calls: calls, others: count, readOnly: readOnly, bytes: bytes, waiting: b.requests(), gathered: q.since, sent: now}
 			if q.empty() || count < room || room >= maxCalls { // calls that the window holds back must expire
 				q.since = now
 			}
@@ -145,9 +147,9 @@ func (b *Batcher) Complete(ticket Ticket, replies [][]byte, seal []byte, err err
 	batch := b.pending[ticket]
 	delete(b.pending, ticket)
 	if batch != nil && err == nil {
-		b.admission.observe(len(batch.calls), time.Since(batch.gathered))
+		b.admission.Observe(len(batch.calls), batch.waiting, time.Since(batch.gathered))
 	} else if batch != nil && time.Since(batch.sent) > ReplyTimeout {
-		b.admission.observe(0, ReplyTimeout)
+		b.admission.Observe(0, batch.waiting, ReplyTimeout)
 	}
 	switch {
 	case batch == nil || batch.readOnly || batch.others == 0:
@@ -182,8 +184,7 @@ func (b *Batcher) finish(calls []call, replies [][]byte, seal []byte, err error)
 
 // tell gives the calls that still wait their outcome.
 func (b *Batcher) tell(calls []call, replies [][]byte, seal []byte, err error) {
-	condition := b.destination.Condition()
-	repairing, told := condition.Repairing || condition.Lagging, len(calls)
+	repairing, told := b.destination.Condition().Repairing, len(calls)
 	for i, c := range calls {
 		switch {
 		case c.done == nil:

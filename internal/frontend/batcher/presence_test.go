@@ -51,7 +51,7 @@ func TestOnlyWritesWhoseClientsStillWaitGetIntoABatch(t *testing.T) {
 	expect(0, "", "a")
 	senders['b'].presence, senders['f'].presence = backend.Gone, backend.Waiting
 	expect(0, "f", "ab")
-	if expect(time.Hour, "", "abd"); f.requests != len("rcef") {
-		t.Errorf("%d requests are counted", f.requests)
+	if expect(time.Hour, "", "abd"); f.requests() != len("rcef") {
+		t.Errorf("%d requests are counted", f.requests())
 	}
 }

@@ -50,7 +50,7 @@ func (b *Batcher) retire(ticket Ticket, batch *pendingBatch) {
 	if !batch.readOnly {
 		b.written += batch.bytes
 	}
-	b.admission.observe(batch.answered, time.Since(batch.gathered))
+	b.admission.Observe(batch.answered, batch.waiting, time.Since(batch.gathered))
 	b.latency.Store(int64(pace.Average(b.Latency(), time.Since(batch.sent))))
 	b.Metrics.Waits.Observe(time.Since(batch.gathered).Seconds())
 }

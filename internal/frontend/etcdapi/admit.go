@@ -4,19 +4,21 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 )
 
 // Admit refuses a gRPC call in an overload, by its method alone. Calls that show or
 // end something go on being served.
-func (s *Service) Admit(caller *access.Caller, method string) error {
+func (s *Service) Admit(caller *access.Caller, method string, arrived time.Time) error {
 	renewal := method == pb.Lease_LeaseKeepAlive_FullMethodName
 	if renewal || strings.HasPrefix(method, "/etcdserverpb.KV/") || method == pb.Lease_LeaseGrant_FullMethodName {
-		return s.admit(caller, renewal)
+		return refusal(caller.Precheck(s.backend, renewal, arrived))
 	}
 	return nil
 }
@@ -24,19 +26,25 @@ func (s *Service) Admit(caller *access.Caller, method string) error {
 // admitJSON is Admit for etcd's JSON. Some calls about leases have a second path under kv.
 func (s *Service) admitJSON(ctx context.Context, path string) error {
 	if strings.HasPrefix(path, "/v3/kv/") && !strings.HasPrefix(path, "/v3/kv/lease/") || path == "/v3/lease/grant" {
-		return s.admit(access.From(ctx), false)
+		return refusal(access.AddressOf(ctx).Precheck(s.backend, false))
 	}
 	return nil
 }
 
-func (s *Service) admit(caller *access.Caller, renewal bool) error {
-	switch refused, retry := s.shed.Refuses(caller, renewal); {
-	case !refused:
+func refusal(err error) error {
+	if err == nil {
 		return nil
-	case retry:
-		return errNotExecuted
 	}
-	return errOverloaded
+	return unavailable(false, false, err)
+}
+
+// sheddable reports whether a request is of a method that Admit may refuse.
+func sheddable(request *v1.Request) bool {
+	switch request.Op.(type) {
+	case *v1.Request_Range, *v1.Request_Put, *v1.Request_DeleteRange, *v1.Request_Txn, *v1.Request_LeaseGrant:
+		return true
+	}
+	return false
 }
 
 // No valid transaction has more comparisons and operations than maxParts.

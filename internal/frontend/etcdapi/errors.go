@@ -92,7 +92,7 @@ func unavailable(readOnly, isTxn bool, err error) error {
 	switch {
 	case errors.Is(err, access.ErrRevoked):
 		return errRevoked
-	case errors.Is(err, backend.ErrCold):
+	case errors.Is(err, backend.ErrFinal):
 		return errOverloaded
 	case readOnly && !isTxn:
 		return status.Error(codes.Unavailable, "keelhaul: "+err.Error())

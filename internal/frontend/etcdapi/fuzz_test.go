@@ -22,7 +22,7 @@ func fuzzService(t *testing.T) *Service {
 	b := newBackend(t)
 	broker := watch.NewBroker(b)
 	t.Cleanup(broker.Close)
-	s := New(b, broker, nil)
+	s := New(b, broker)
 	must(s.LeaseGrant(t.Context(), &pb.LeaseGrantRequest{ID: 1, TTL: 600}))
 	must(s.Put(t.Context(), &pb.PutRequest{Key: []byte("a"), Value: []byte("1"), Lease: 1}))
 	must(s.Put(t.Context(), &pb.PutRequest{Key: []byte("b"), Value: []byte("2")}))

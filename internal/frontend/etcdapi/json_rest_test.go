@@ -25,7 +25,7 @@ func TestJSONCallOfOneRequestReadsTheLateEndOfItsBody(t *testing.T) {
 			defer body.Close()
 			served, read := make(chan struct{}, 1), make(chan error, 2)
 			go func() {
-				New(b, broker, nil).JSON().ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPost, path, body))
+				New(b, broker).JSON().ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPost, path, body))
 				served <- struct{}{}
 			}()
 			go func() {

@@ -21,7 +21,7 @@ func TestOnlyItsOwnWatchersWaitForTheEventsOfALargeLease(t *testing.T) {
 		defer group.Close()
 		broker := watch.NewBroker(group)
 		defer broker.Close()
-		s, ctx := New(group, broker, nil), t.Context()
+		s, ctx := New(group, broker), t.Context()
 		must(s.LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: 1, TTL: 5}))
 		for i := range keys {
 			must(s.Put(ctx, &pb.PutRequest{Key: fmt.Appendf(nil, "a%d", i), Lease: 1}))

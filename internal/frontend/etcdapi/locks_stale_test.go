@@ -47,7 +47,7 @@ func (s *scene) refuses(call func(int64) *contender, lease int64) {
 
 // anotherReplica has later calls go to a service that has seen none of the earlier ones.
 func (s *scene) anotherReplica() *scene {
-	return &scene{T: s.T, Service: New(s.backend, s.broker, nil), group: s.group}
+	return &scene{T: s.T, Service: New(s.backend, s.broker), group: s.group}
 }
 
 func TestHolderThatCallsAgainAfterALossIsRefusedOnceAndThenGetsANewToken(t *testing.T) {

@@ -49,7 +49,7 @@ func play(t *testing.T, plot func(*scene)) {
 		s := &scene{T: t, group: newBackend(t)}
 		broker := watch.NewBroker(s.group)
 		defer broker.Close()
-		s.Service = New(refuser{s.group, s}, broker, nil)
+		s.Service = New(refuser{s.group, s}, broker)
 		for id := range int64(9) {
 			must(s.LeaseGrant(t.Context(), &pb.LeaseGrantRequest{ID: id + 1, TTL: 3600}))
 		}
@@ -299,7 +299,7 @@ func TestRevocationOfALargeLeaseWaitsForItsLastKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		group := backendtest.New(kv.Limits{Work: 10_000, ShareWork: 8000})
 		defer group.Close()
-		s := New(group, nil, nil)
+		s := New(group, nil)
 		must(s.LeaseGrant(t.Context(), &pb.LeaseGrantRequest{ID: 1, TTL: 3600}))
 		for i := range 1000 {
 			must(s.Put(t.Context(), &pb.PutRequest{Key: fmt.Append(nil, "k", i), Lease: 1}))
@@ -332,12 +332,12 @@ func TestRevocationThatANewEpochOvertakesTimesOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		group := backendtest.New(kv.Limits{Work: 10_000, ShareWork: 8000})
 		defer group.Close()
-		s := New(group, nil, nil)
+		s := New(group, nil)
 		must(s.LeaseGrant(t.Context(), &pb.LeaseGrantRequest{ID: 1, TTL: 3600}))
 		for i := range 1000 {
 			must(s.Put(t.Context(), &pb.PutRequest{Key: fmt.Append(nil, "k", i), Lease: 1}))
 		}
-		_, err := New(&overtaken{Backend: group}, nil, nil).LeaseRevoke(t.Context(), &pb.LeaseRevokeRequest{ID: 1})
+		_, err := New(&overtaken{Backend: group}, nil).LeaseRevoke(t.Context(), &pb.LeaseRevokeRequest{ID: 1})
 		if !errors.Is(err, rpctypes.ErrGRPCTimeout) {
 			t.Error(err)
 		}

@@ -84,7 +84,7 @@ func (q *quickCall) Step() {
 			q.call.Finish(err)
 		}
 	case !q.started:
-		q.started = true
+		q.started, q.Request.Arrived = true, q.call.Arrived()
 		q.Start(q.call.Caller(), q.service.backend, q.call)
 	case !q.Done():
 	case q.call.Closed():

@@ -22,12 +22,12 @@ type recording struct {
 }
 
 func (r *recording) Submit(request backend.Request, done func(backend.Reply, error)) {
-	if r.reply != nil && request.Admitted != request.Renewal {
+	if r.reply != nil && request.Client != nil {
 		done(*r.reply, nil)
 		return
 	}
 	r.Backend.Submit(request, func(reply backend.Reply, err error) {
-		if request.Admitted != request.Renewal {
+		if request.Client != nil {
 			r.reply = &reply
 		}
 		done(reply, err)

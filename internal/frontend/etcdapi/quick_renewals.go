@@ -44,7 +44,7 @@ func (k *quickKeeper) Receive(m rpc.Message) bool {
 		k.stop(rpc.Undecodable(err))
 	} else {
 		k.call.Hold(renewalBytes)
-		k.renew(r)
+		k.renew(r, k.call.Arrived())
 	}
 	return true
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -53,13 +54,13 @@ func newRenewal(lease func() int64, intact func() bool) *renewal {
 	return r
 }
 
-func (k *keeper) renew(r *renewal) {
+func (k *keeper) renew(r *renewal, arrived time.Time) {
 	if k.first == nil {
 		k.first, k.waiting = r, 0
 	} else {
 		k.last.next = r
 	}
-	k.last, k.waiting = r, k.waiting+1
+	k.last, k.waiting, r.Request.Arrived = r, k.waiting+1, arrived
 	r.Start(k.caller, k.service.backend, k.waker)
 }
 
@@ -129,7 +130,7 @@ func (s *Service) keepAlive(stream keepAliveStream) error {
 			select {
 			case r, more := <-arrivals:
 				if open = more; more {
-					k.renew(r)
+					k.renew(r, time.Now())
 				}
 			case <-bell:
 			case <-ctx.Done():

@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
-	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend/backendtest"
 	"github.com/keelhaul/keelhaul/internal/frontend/listener"
@@ -38,14 +37,17 @@ func newBackend(t testing.TB) *backendtest.Backend {
 }
 
 // serve returns the address of a new port.
-func serve(t testing.TB, b backend.Backend, shed access.Shed) string {
-	return serveAs(t, b, shed, func(s *Service) listener.API { return s })
+func serve(t testing.TB, b backend.Backend, overload func(backend.Request) error) string {
+	return serveAs(t, b, overload, func(s *Service) listener.API { return s })
 }
 
 // serveAs lets a test stand between gRPC and the service.
-func serveAs(t testing.TB, b backend.Backend, shed access.Shed, api func(*Service) listener.API) string {
+func serveAs(t testing.TB, b backend.Backend, overload func(backend.Request) error, api func(*Service) listener.API) string {
 	broker := watch.NewBroker(b)
-	s := New(b, broker, shed)
+	if overload != nil {
+		b = backendtest.Overloaded{Backend: b, Rule: overload}
+	}
+	s := New(b, broker)
 	socket := must(net.Listen("tcp", "127.0.0.1:0"))
 	port, served := listener.New(listener.Config{Backend: b, APIs: []listener.API{api(s)}, Admit: s.Admit, HTTP: s.JSON()}), make(chan error)
 	go func() { served <- port.Serve(socket) }()

@@ -36,15 +36,14 @@ type Service struct {
 
 	backend             backend.Backend
 	broker              *watch.Broker
-	shed                access.Shed
 	clusterID, memberID uint64
 	checksum            uint64 // of those two
 }
 
-// New returns a service. The broker stays the caller's to close, and shed may be nil.
-func New(b backend.Backend, broker *watch.Broker, shed access.Shed) *Service {
+// New returns a service. The broker stays the caller's to close.
+func New(b backend.Backend, broker *watch.Broker) *Service {
 	group := b.Group()
-	s := &Service{Probe: b.Ready, backend: b, broker: broker, shed: shed, clusterID: group.ID, memberID: memberID(group.ID, group.Self)}
+	s := &Service{Probe: b.Ready, backend: b, broker: broker, clusterID: group.ID, memberID: memberID(group.ID, group.Self)}
 	s.checksum = checksum.OfNumbers(s.clusterID, s.memberID)
 	return s
 }
@@ -101,6 +100,9 @@ func (s *Service) ask(ctx context.Context, translate func() *v1.Request) (*v1.Re
 	case q.isTxn:
 		custody.Keep(access.Request, nil) // it is too large to keep, and has no part in the reply
 	}
+	if q.sheddable {
+		q.Request.Arrived = access.AddressOf(ctx).Begin()
+	}
 	if err := q.Run(ctx, s.backend); err != nil {
 		return nil, s.worded(ctx, err)
 	}
@@ -111,7 +113,7 @@ func (s *Service) ask(ctx context.Context, translate func() *v1.Request) (*v1.Re
 // which can be eighty times the size of its encoding.
 type question struct {
 	access.Exchange
-	isTxn bool
+	isTxn, sheddable bool
 }
 
 // prepare wraps a request, or returns the error that it would get in any state.
@@ -119,7 +121,7 @@ func (q *question) prepare(request *v1.Request) error {
 	if code, invalid := q.Prepare(request).(v1.Error); invalid {
 		return etcdError(code)
 	}
-	q.isTxn = request.GetTxn() != nil
+	q.isTxn, q.sheddable = request.GetTxn() != nil, sheddable(request)
 	return nil
 }
 

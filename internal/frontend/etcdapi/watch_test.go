@@ -49,7 +49,7 @@ func overSlowLink(t *testing.T, plot func(t *testing.T, link slowLink, put func(
 		b := newBackend(t)
 		broker := watch.NewBroker(b)
 		defer broker.Close()
-		s, link := New(b, broker, nil), slowLink{t.Context(), make(chan *pb.WatchRequest), make(chan *pb.WatchResponse)}
+		s, link := New(b, broker), slowLink{t.Context(), make(chan *pb.WatchRequest), make(chan *pb.WatchResponse)}
 		go s.watch(link)
 		plot(t, link, func(size int) int64 {
 			defer synctest.Wait()

@@ -61,13 +61,17 @@ type call struct {
 // A witness is the backend as one call uses it. It notes what the call's requests have in common.
 type witness struct {
 	backend.Backend
-	wrote bool
+	// address is nil if no overload may refuse the call.
+	address *access.Address
+	wrote   bool
 	// seal came with the latest reply.
 	seal []byte
 }
 
 func (w *witness) Submit(request backend.Request, done func(backend.Reply, error)) {
-	w.wrote = w.wrote || !request.ReadOnly
+	if w.wrote = w.wrote || !request.ReadOnly; w.address != nil {
+		request.Arrived = w.address.Begin()
+	}
 	w.Backend.Submit(request, func(reply backend.Reply, err error) {
 		w.seal = reply.Seal
 		done(reply, err)
@@ -109,10 +113,9 @@ func (c *call) run(r *http.Request) (members, error) {
 		return nil, errLongBody
 	}
 	if urgency != ending {
-		if refused, retry := c.shed.Refuses(access.From(c.ctx), urgency == renewing); retry {
-			return nil, errNoRoom
-		} else if refused {
-			return nil, backend.ErrOverloaded
+		c.group.address = access.AddressOf(c.ctx)
+		if err := c.group.address.Precheck(c.backend, urgency == renewing); err != nil {
+			return nil, err
 		}
 	}
 	if err := c.readBody(r); err != nil {

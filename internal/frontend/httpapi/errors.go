@@ -37,14 +37,13 @@ var (
 	errNotPost     = &failure{http.StatusMethodNotAllowed, "not_post", "", "every call is a POST"}
 	errLongBody    = &failure{http.StatusRequestEntityTooLarge, "too_large", "", "the body is over 4 MiB"}
 	errOtherGroup  = &failure{http.StatusMisdirectedRequest, "other_group", groupHeader, "this replica belongs to another group"}
-	errNoRoom      = &failure{http.StatusServiceUnavailable, "unavailable", "", "this replica has no room, but another may"}
 	errDamaged     = &failure{http.StatusServiceUnavailable, "unavailable", "", "the request was corrupted in this replica's memory"}
 	errNewEpoch    = &failure{http.StatusServiceUnavailable, "unavailable", "", "an epoch opened meanwhile"}
 )
 
 // ErrorWords returns all that those say, which changes only if memory is damaged.
 func ErrorWords() []byte {
-	return fmt.Append(nil, *errWrongDigest, *errNoSuchCall, *errNotPost, *errLongBody, *errOtherGroup, *errNoRoom, *errDamaged, *errNewEpoch)
+	return fmt.Append(nil, *errWrongDigest, *errNoSuchCall, *errNotPost, *errLongBody, *errOtherGroup, *errDamaged, *errNewEpoch)
 }
 
 // failureOf words any error. One that does not say what became of a call that has sent a write leaves that unknown.

@@ -39,7 +39,7 @@ func play(t *testing.T, plot func(*scene)) {
 		defer group.Close()
 		broker := watch.NewBroker(group)
 		defer broker.Close()
-		plot(&scene{t, New(group, broker, nil), group, &access.Address{Caller: new(access.Caller)}})
+		plot(&scene{t, New(group, broker), group, &access.Address{Caller: new(access.Caller)}})
 	})
 }
 

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/jsoncall"
 	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi"
@@ -23,14 +22,13 @@ const Path = "/keelhaul/v1/"
 type Service struct {
 	backend backend.Backend
 	broker  *watch.Broker
-	shed    access.Shed
 	// native names the group, and judges seals.
 	native *nativeapi.Service
 }
 
-// New returns a service. The broker stays the caller's to close, and shed may be nil.
-func New(b backend.Backend, broker *watch.Broker, shed access.Shed) *Service {
-	return &Service{backend: b, broker: broker, shed: shed, native: nativeapi.New(b, broker)}
+// New returns a service. The broker stays the caller's to close.
+func New(b backend.Backend, broker *watch.Broker) *Service {
+	return &Service{backend: b, broker: broker, native: nativeapi.New(b, broker)}
 }
 
 // Before serves the requests under [Path], and passes the others on.

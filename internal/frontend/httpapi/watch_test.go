@@ -88,7 +88,7 @@ type counted struct {
 
 func (c *counted) Submit(request backend.Request, done func(backend.Reply, error)) {
 	c.reads.Add(1)
-	if opened, _ := pb.UnwrapRequest(request.Wrapped); c.noHistory.Load() && opened.GetHistory() != nil || c.full.Load() && !request.Modest {
+	if opened, _ := pb.UnwrapRequest(request.Wrapped); c.noHistory.Load() && opened.GetHistory() != nil || c.full.Load() && !request.Renewal {
 		done(backend.Reply{}, backend.ErrOverloaded)
 		return
 	}

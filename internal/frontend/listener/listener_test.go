@@ -53,7 +53,7 @@ func newBackend(t testing.TB) *backendtest.Backend {
 func withEtcd(t testing.TB, config Config) Config {
 	broker := watch.NewBroker(config.Backend)
 	t.Cleanup(broker.Close)
-	etcd := etcdapi.New(config.Backend, broker, nil)
+	etcd := etcdapi.New(config.Backend, broker)
 	config.APIs, config.Admit = append(config.APIs, etcd), etcd.Admit
 	if config.HTTP == nil {
 		config.HTTP = etcd.JSON()

@@ -19,7 +19,7 @@ func serveJSON(t *testing.T) func(target, rest string) *http.Response {
 	group := newBackend(t)
 	broker := watch.NewBroker(group)
 	t.Cleanup(broker.Close)
-	address := serve(t, Config{Backend: group, HTTP: httpapi.New(group, broker, nil).Before(etcdapi.New(group, broker, nil).JSON())})
+	address := serve(t, Config{Backend: group, HTTP: httpapi.New(group, broker).Before(etcdapi.New(group, broker).JSON())})
 	return func(target, rest string) *http.Response {
 		conn := must(net.Dial("tcp", address))
 		t.Cleanup(func() { conn.Close() })

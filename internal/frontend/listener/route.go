@@ -24,7 +24,7 @@ func (l *Listener) route(s *socket, toHTTP *handoff) {
 		descriptor := s.descriptor()
 		l.json.Store(descriptor, s)
 		context.AfterFunc(s.open, func() { l.json.CompareAndDelete(descriptor, s) })
-		s.address.Sender = s
+		s.address.Sender, s.address.Age = s, s.age
 		toHTTP.give(guard(conn, &s.address))
 	default:
 		s.polled = true

@@ -2,6 +2,12 @@
 
 package listener
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 const hangUp = unix.POLLHUP
+
+func (*socket) age() time.Duration { return 0 }

@@ -84,14 +84,6 @@ func (b *Backend) stalled(view *consensus.View) bool {
 	return view.Leader == protocol.Ballot{} && view.Stalled != 0 && !b.config.Manifest().Membership().SparesMajority(view.Stalled|view.Absent)
 }
 
-// recovering reports whether a majority is heard, and no majority takes requests, or has replayed its log after a blackout. A client would then
-// do no better at another replica, as it may if this one is cut off.
-func (b *Backend) recovering(view *consensus.View) bool {
-	members := b.config.Manifest().Membership()
-	replaying := view.Cold && view.Ahead == 0 && view.State != consensus.StateServing
-	return view.State != consensus.StateDoubt && members.SparesMajority(view.Absent) && (replaying || !members.IsMajority(view.Willing))
-}
-
 // Manifest implements [backend.Backend].
 func (b *Backend) Manifest() int { return b.config.Manifest().Number() }
 

@@ -38,3 +38,6 @@ func (l *lag) review(view *consensus.View, now time.Time) {
 
 // Lagging implements [backend.Laggard]. Such a replica forwards requests, but its watches see only what it applies.
 func (b *Backend) Lagging() bool { return b.lag.lagging.Load() }
+
+// Starved reports whether the replica lags, and is slow even to forward.
+func (b *Backend) Starved() bool { return b.Lagging() && b.Latency() > 110*time.Millisecond }

@@ -19,6 +19,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/frontend/admission"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/batcher"
 )
@@ -32,6 +33,8 @@ type Host interface {
 	Offer(mail protocol.Event)
 	// Wake asks the replica to call Cut soon.
 	Wake()
+	// Admits reports whether the disk can read what a request needs, while the store is cold.
+	Admits(wrapped []byte) bool
 	// Backlogged returns the seats whose links are still sending earlier batches.
 	Backlogged() protocol.Seats
 	// SendForward sends a frame to another seat's OnForward, and reports whether it could.
@@ -48,6 +51,8 @@ type Backend struct {
 	// seal is the last that Answer saw.
 	seal   atomic.Pointer[encodedSeal]
 	listed atomic.Pointer[listing]
+	// cold counts the requests that the host has not admitted since Expire.
+	cold atomic.Uint32
 
 	// The batcher calls in with its own mutex held, so nobody may call the batcher with this one held.
 	mu sync.Mutex
@@ -77,7 +82,7 @@ func New(host Host, c *config.Config, controller *access.Controller, registry pr
 		host: host, config: c, controller: controller,
 		guests: map[protocol.Nonce]guest{}, parted: map[forwarder]partedReplies{}, arriving: map[protocol.Nonce][]byte{},
 	}
-	b.Batcher = batcher.New(b, controller, registry)
+	b.Batcher = batcher.New(b, registry)
 	return b
 }
 
@@ -92,10 +97,28 @@ func (b *Backend) Refusal() error {
 // Condition implements [batcher.Destination].
 func (b *Backend) Condition() batcher.Condition {
 	view := b.host.View()
-	return batcher.Condition{
-		Serving: view.State == consensus.StateServing, Repairing: view.State == consensus.StateRepairing,
-		Behind: view.Ahead != 0, Lagging: b.Lagging(),
-		Cold: view.Cold, Recovering: b.recovering(view), Applying: view.Committed > view.Applied.Position,
+	c := batcher.Condition{Repairing: view.State == consensus.StateRepairing, Applying: view.Committed > view.Applied.Position}
+	if b.Lagging() {
+		c.Standing, c.Repairing = admission.Lagging, true
+	} else if view.Ahead != 0 {
+		c.Standing = admission.Behind
+	}
+	return c
+}
+
+// coldRetries is how many requests for cold keys are told to try again, between two calls of Expire.
+const coldRetries = 16
+
+var errWarming = fmt.Errorf("%w: too many requests at this replica for keys that have yet to be read from disk", backend.ErrRefused)
+
+// Submit implements [backend.Backend]. Cold keys have a ration of their own, since one limit on all would refuse the warm ones too.
+func (b *Backend) Submit(request backend.Request, done func(backend.Reply, error)) {
+	if request.Renewal || b.host.Admits(request.Wrapped) || b.Refusal() != nil {
+		b.Batcher.Submit(request, done)
+	} else if b.Metrics.Refused.Inc(); b.cold.Add(1) > coldRetries {
+		done(backend.Reply{}, backend.ErrCold)
+	} else {
+		done(backend.Reply{}, errWarming)
 	}
 }
 
@@ -159,6 +182,7 @@ func (b *Backend) complete(ticket protocol.Nonce, replies [][]byte, seal []byte,
 func (b *Backend) Expire(now time.Time) {
 	var late []protocol.Nonce
 	closed := b.Closed()
+	b.cold.Store(0)
 	b.mu.Lock()
 	b.lag.review(b.host.View(), now)
 	b.expireParts(now)

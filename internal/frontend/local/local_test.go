@@ -11,6 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/frontend/admission"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/batcher"
 	"github.com/keelhaul/keelhaul/internal/replica/pace"
@@ -20,6 +21,7 @@ import (
 type host struct {
 	view       consensus.View
 	backlogged protocol.Seats
+	cold       bool
 	posted     []any
 	forwarded  [protocol.MaxSeats][][]byte
 }
@@ -28,6 +30,7 @@ func (h *host) View() *consensus.View      { return &h.view }
 func (h *host) Post(mail any)              { h.posted = append(h.posted, mail) }
 func (h *host) Offer(mail protocol.Event)  { h.Post(mail) }
 func (h *host) Backlogged() protocol.Seats { return h.backlogged }
+func (h *host) Admits([]byte) bool         { return !h.cold }
 func (h *host) Wake()                      {}
 
 func (h *host) SendForward(to protocol.Seat, frame []byte) bool {
@@ -368,23 +371,47 @@ func TestTheBatcherIsToldTheReplicasCondition(t *testing.T) {
 		view consensus.View
 		want batcher.Condition
 	}{
-		"all is well":         {consensus.View{State: consensus.StateServing, Willing: 0b11111}, batcher.Condition{Serving: true}},
-		"costly writes":       {consensus.View{State: consensus.StateServing, Willing: 0b11111, Committed: 1}, batcher.Condition{Serving: true, Applying: true}},
-		"a reset":             {consensus.View{State: consensus.StateResetting, Willing: 0b11000}, batcher.Condition{Recovering: true}},
-		"all replay":          {consensus.View{State: consensus.StateCatchingUp}, batcher.Condition{Recovering: true}},
-		"a blackout":          {consensus.View{State: consensus.StateCatchingUp, Willing: 0b11111, Cold: true}, batcher.Condition{Cold: true, Recovering: true}},
-		"only it is cold":     {consensus.View{State: consensus.StateCatchingUp, Willing: 0b11111, Cold: true, Ahead: 0b11110}, batcher.Condition{Cold: true, Behind: true}},
-		"an election":         {consensus.View{State: consensus.StateElecting, Willing: 0b11111}, batcher.Condition{}},
-		"the others serve":    {consensus.View{State: consensus.StateRepairing, Willing: 0b11100}, batcher.Condition{Repairing: true}},
-		"this one is cut off": {consensus.View{State: consensus.StateIsolated, Absent: 0b11100}, batcher.Condition{}},
-		"doubt":               {consensus.View{State: consensus.StateDoubt, Absent: 0b10000}, batcher.Condition{}},
+		"all is well":      {consensus.View{State: consensus.StateServing, Willing: 0b11111}, batcher.Condition{}},
+		"costly writes":    {consensus.View{State: consensus.StateServing, Willing: 0b11111, Committed: 1}, batcher.Condition{Applying: true}},
+		"a blackout":       {consensus.View{State: consensus.StateCatchingUp, Willing: 0b11111, Cold: true}, batcher.Condition{}},
+		"only it is cold":  {consensus.View{State: consensus.StateCatchingUp, Willing: 0b11111, Cold: true, Ahead: 0b11110}, batcher.Condition{Standing: admission.Behind}},
+		"the others serve": {consensus.View{State: consensus.StateRepairing, Willing: 0b11100}, batcher.Condition{Repairing: true}},
 	} {
 		b, h := newBackend(5)
-		h.view = c.view
-		for _, c.want.Lagging = range []bool{false, true} {
-			if b.lag.lagging.Store(c.want.Lagging); b.Condition() != c.want {
-				t.Errorf("%s: %+v", name, b.Condition())
+		if h.view = c.view; b.Condition() != c.want {
+			t.Errorf("%s: %+v", name, b.Condition())
+		}
+		c.want.Standing, c.want.Repairing = admission.Lagging, true
+		if b.lag.lagging.Store(true); b.Condition() != c.want {
+			t.Errorf("%s, and it lags: %+v", name, b.Condition())
+		}
+	}
+}
+
+// The replica is behind. The peers to which it forwards may be as cold as it is, and ration nothing for it.
+func TestOnlyRenewalsPassTheRationOfColdKeys(t *testing.T) {
+	b, h := newBackend(5)
+	h.cold, h.view.Ahead = true, 0b11110
+	for _, renewal := range []bool{false, true} {
+		var fate error
+		b.Submit(backend.Request{Renewal: renewal}, func(_ backend.Reply, err error) { fate = err })
+		if errors.Is(fate, backend.ErrRefused) == renewal {
+			t.Errorf("renewal is %v, and it ends with %v", renewal, fate)
+		}
+	}
+}
+
+func TestOnlyAFewColdRequestsAreToldToTryAgain(t *testing.T) {
+	b, h := newBackend(5)
+	h.cold = true
+	for range 2 {
+		for i := range 2 * coldRetries {
+			var fate error
+			b.Submit(backend.Request{}, func(_ backend.Reply, err error) { fate = err })
+			if !errors.Is(fate, backend.ErrRefused) || errors.Is(fate, backend.ErrCold) != (i >= coldRetries) {
+				t.Fatalf("request %d ends with %v", i, fate)
 			}
 		}
+		b.Expire(time.Now())
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -84,6 +85,7 @@ func (s *Service) Do(ctx context.Context, call *pb.Call) (*pb.Replies, error) {
 		reply.Wrapped = rejection(code, call.Wrapped)
 		return replies, nil
 	}
+	request.Arrived = time.Now()
 	done := make(chan struct{})
 	caller := access.From(ctx)
 	caller.Submit(s.backend, request, func(answer backend.Reply, err error) {

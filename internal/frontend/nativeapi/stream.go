@@ -48,6 +48,7 @@ type stream struct {
 	// in is the latest message, whose calls from next on have not been started. inCost is its charge.
 	in           pb.Calls
 	next, inCost int
+	arrived      time.Time
 	// waiting sets overdue after notifyAfter with calls in flight and no reply.
 	waiting     *time.Timer
 	notifyAfter time.Duration
@@ -102,7 +103,7 @@ func (s *stream) Receive(m rpc.Message) bool {
 		return false
 	}
 	s.call.Hold(-s.inCost)
-	s.in, s.next = pb.Calls{Calls: s.in.Calls[:0]}, 0
+	s.in, s.next, s.arrived = pb.Calls{Calls: s.in.Calls[:0]}, 0, s.call.Arrived()
 	if err := decodeCalls(m.Keep().Bytes, &s.in); err != nil {
 		s.close()
 		s.call.Finish(rpc.Undecodable(err))
@@ -208,7 +209,7 @@ func (s *stream) start(call *pb.Call) bool {
 		s.charge(size)
 		s.mutex.Unlock()
 		p := newPending()
-		p.stream, p.id, p.size = s, call.Id, size
+		p.stream, p.id, p.size, request.Arrived = s, call.Id, size, s.arrived
 		s.call.Caller().Submit(s.service.backend, request, p.done)
 		return true
 	}

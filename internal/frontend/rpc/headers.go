@@ -164,7 +164,7 @@ func (c *conn) objection(h *headers) (code int, _ error) {
 	case h.values[nameEncoding] < 0:
 		return http.StatusOK, errEncoding
 	case server.config.Admit != nil:
-		return http.StatusOK, server.config.Admit(c.address.Caller, server.methods[h.values[namePath]].name)
+		return http.StatusOK, server.config.Admit(c.address.Caller, server.methods[h.values[namePath]].name, c.arrived())
 	}
 	return http.StatusOK, nil
 }

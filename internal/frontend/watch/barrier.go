@@ -30,8 +30,8 @@ func (b *Broker) poll() {
 		if !b.listening.Load() || !silent && !newEpoch && len(due) == 0 || b.backend.Ready() != nil {
 			continue
 		}
-		// If it fails, the next poll tries again.
-		_ = b.barrier(b.life, urgent{b.backend}, b.mutex.Lock, func(*standing) {
+		// If it fails, the next poll tries again. It is urgent, since clients that heard no beat would all connect again.
+		_ = b.barrier(b.life, backend.Urgent{Backend: b.backend}, b.mutex.Lock, func(*standing) {
 			now := time.Now()
 			for _, s := range due {
 				if s.reportAt = now.Add(progressInterval); s.beats {
@@ -42,14 +42,6 @@ func (b *Broker) poll() {
 			}
 		})
 	}
-}
-
-// urgent gets the poll's one read through an overload. Clients that heard no beat would all connect again, and add to that.
-type urgent struct{ backend.Backend }
-
-func (u urgent) Submit(request backend.Request, done func(backend.Reply, error)) {
-	request.Modest, request.First = true, true
-	u.Backend.Submit(request, done)
 }
 
 // survey reports whether the feed has been silent, and which streams are due a progress report. It

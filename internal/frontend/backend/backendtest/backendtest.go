@@ -131,6 +131,9 @@ func (b *Backend) Submit(request backend.Request, done func(backend.Reply, error
 	}
 }
 
+// Precheck implements [backend.Backend].
+func (*Backend) Precheck(backend.Request) error { return nil }
+
 // Follow implements backend.Backend.
 func (b *Backend) Follow(follower func(changes []byte)) {
 	b.locked(func() { b.followers = append(b.followers, follower) })

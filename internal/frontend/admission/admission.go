@@ -1,0 +1,181 @@
+// Package admission is the rule for overload: a call is admitted if it can be answered in time. Its age, and the
+// time to serve the calls ahead of it, must fit a budget. The package has no clock, goroutine or socket.
+//
+// A queue is cheaper than retries, and most are gone in a moment. So the budget is long, and a refusal invites a
+// retry. But hasty clients copy a call that has waited 300 ms, and a group that serves copies can stay behind for
+// ever. So once refusals have lasted, the budget is short and a refusal is final. That is an overload.
+//
+// docs/CONVERGENCE.md argues that a load comes back, and journal/clients/one-rule-for-overload.md has the measurements.
+package admission
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	// The budget is patient, or in an overload prompt. Both grow for a group that is slow by itself.
+	patient, prompt = time.Second, 150 * time.Millisecond
+	// However slow the group is, calmRoom calls may wait, or in an overload leastRoom.
+	calmRoom, leastRoom = 640, 32
+	// So few calls make no queue. A longer wait than smooth shows one.
+	few, smooth = 2 * leastRoom, 110 * time.Millisecond
+	// An overload begins after refusals for onset, and ends after memory without them.
+	onset, memory = time.Second, 2 * time.Second
+	// Even then one refusal in trickle invites a retry, so that clients leave a replica that has too many of them.
+	trickle = 32
+	// Capacities are in calls a second. With no queue, the group is believed to have at least idleCapacity.
+	idleCapacity, maxCapacity = 4096, 1 << 20
+
+	// Period is the usual time between two reviews.
+	Period  = 100 * time.Millisecond
+	maxWait = 5 * time.Second
+)
+
+// A Controller judges the calls of one replica or gateway. Its zero value is ready. It is not safe for concurrent use.
+//
+// Invariant: none is needed for safety, since a refusal is always safe.
+// Restored: each review bounds every figure, and moves it towards what was measured.
+type Controller struct {
+	// capacity is how many calls the group answers here in a second, or zero until that is known.
+	capacity int
+	// wait is what the latest batches took, and delay what they take with no queue. Waits have been long
+	// for unexplained, with no measurement of the delay.
+	wait, delay, unexplained time.Duration
+	// strain is for how long calls have been refused. overload and deafness are what is left of those.
+	strain, overload, deafness time.Duration
+	// These count since the last review.
+	batches, answered, refused int
+}
+
+// A Call is all that is known of one before it is decoded.
+type Call struct {
+	// Age counts from the first socket that it reached.
+	Age     time.Duration
+	Renewal bool
+	// Own is its client's part of the load.
+	Own Load
+}
+
+// A Load is the calls that have been admitted, and not answered.
+type Load struct{ Renewals, Others int }
+
+// A Standing says whether other replicas are better off than this one.
+type Standing int
+
+const (
+	// Abreast means that none is known to be.
+	Abreast Standing = iota
+	// Behind replicas invite every retry.
+	Behind
+	// Lagging ones have been behind for long. If they are slow too, they admit little but renewals.
+	Lagging
+)
+
+// A Verdict is what becomes of a call.
+type Verdict int
+
+const (
+	// Admit means that it is served.
+	Admit Verdict = iota
+	// Retry means that it may do better at another replica, or a moment later.
+	Retry
+	// Refuse means that its client should not send it again soon.
+	Refuse
+)
+
+// Judge decides on a call. Only a refusal changes the controller, so a call may be judged early, and again.
+func (c *Controller) Judge(call Call, ahead Load, standing Standing) Verdict {
+	if c.fits(call, ahead, standing) {
+		return Admit
+	}
+	if c.refused++; call.Renewal && call.Own.Renewals == 0 {
+		c.deafness = memory
+	}
+	if c.Overloaded() && standing == Abreast && c.refused%trickle != 0 {
+		return Refuse
+	}
+	return Retry
+}
+
+// fits counts a client's own calls again, in part, so that a flood stops short of the room that others need.
+func (c *Controller) fits(call Call, ahead Load, standing Standing) bool {
+	budget, least := patient+2*c.delay, calmRoom
+	if c.Overloaded() {
+		budget, least = max(prompt, 2*c.delay), leastRoom
+	}
+	whole := max(int(float64(cmp.Or(c.capacity, maxCapacity))*budget.Seconds()), least)
+	if c.Overloaded() && c.unexplained > 3*time.Second+8*c.delay {
+		whole = leastRoom // Only a drained queue tells a slow group from a full one.
+	} else if standing == Lagging && c.wait > 2*prompt && !call.Renewal {
+		whole, least = leastRoom, leastRoom // Even an overloaded peer would be quicker.
+	}
+	room := int(float64(whole) * (1 - max(call.Age, 0).Seconds()/budget.Seconds()))
+	switch own := call.Own; {
+	case !call.Renewal: // A few pass at any age, or a starved machine would serve nobody.
+		return ahead.Others+(own.Others+own.Renewals)/4 < max(room-ahead.Renewals, room/8, least/8)
+	case c.Overloaded():
+		return ahead.Renewals+2*own.Renewals < max(room+whole/3, least)
+	default: // A renewal keeps its lease even if nobody waits for the answer, so none is too old.
+		return ahead.Renewals+own.Renewals/4 < whole
+	}
+}
+
+// Overloaded reports whether refusals have lasted.
+func (c *Controller) Overloaded() bool { return c.overload > 0 }
+
+// Deaf reports whether it has lately refused a renewal of a client that had none waiting. No client can bring that about with its own.
+func (c *Controller) Deaf() bool { return c.deafness > 0 }
+
+// Observe is told of each batch that is answered or times out, and of how many calls were waiting when it left.
+func (c *Controller) Observe(answered, waiting int, wait time.Duration) {
+	if c.batches, c.answered = c.batches+1, c.answered+answered; waiting <= few && answered > 0 {
+		c.wait = (min(c.wait, 2*wait) + wait) / 2
+		c.delay, c.unexplained = c.wait, 0
+	} else {
+		c.wait += (wait - c.wait) / 8
+		c.delay = min(c.delay, c.wait)
+	}
+}
+
+// Review ends a period.
+func (c *Controller) Review(elapsed time.Duration) {
+	elapsed = min(max(elapsed, Period/2), 2*Period) // a pause of the process is no lasting trouble
+	c.wait = bound(c.wait, maxWait)
+	c.delay, c.deafness = bound(c.delay, c.wait), bound(c.deafness-elapsed, memory)
+	if c.unexplained = bound(c.unexplained, time.Minute) + elapsed; c.wait <= prompt*9/8 {
+		c.unexplained /= 2
+	}
+	queued := c.batches != 0 && c.wait > max(smooth, c.delay*3/2)
+	if c.capacity = bound(c.capacity, maxCapacity); c.batches != 0 { // a stall says nothing of it
+		c.reviewCapacity(int(float64(bound(c.answered, maxCapacity))/elapsed.Seconds()), queued)
+	}
+
+	c.strain, c.overload = bound(c.strain, onset), bound(c.overload, memory)
+	switch {
+	case c.refused <= max(c.answered/32, 8):
+		c.strain, c.overload = c.strain-elapsed, c.overload-elapsed
+	case c.Overloaded():
+		c.overload += 3 * elapsed
+	case queued: // This is more than what a stall has left in the sockets.
+		c.strain += 3 * elapsed
+	default:
+		c.strain += elapsed
+	}
+	if c.strain >= onset {
+		c.strain, c.overload, c.unexplained = 0, memory, time.Minute
+	}
+	c.batches, c.answered, c.refused = 0, 0, 0
+}
+
+// reviewCapacity believes the rate of answers if there was a queue. With none, more could have been served.
+func (c *Controller) reviewCapacity(rate int, queued bool) {
+	if !queued && c.Overloaded() {
+		rate = max(rate, c.capacity)
+	} else if !queued {
+		rate = max(2*rate, idleCapacity)
+	}
+	c.capacity = max((2*cmp.Or(c.capacity, rate)+rate)/3, 1)
+}
+
+func bound[T int | time.Duration](value, most T) T { return min(max(value, 0), most) }

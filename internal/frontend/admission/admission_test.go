@@ -1,0 +1,193 @@
+package admission
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+func playAll(t *testing.T, scenes map[string]scene, judge func(*testing.T, *play)) {
+	t.Parallel()
+	for name, s := range scenes {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			judge(t, s.play())
+		})
+	}
+}
+
+// The first six seconds are left out, in which the least of these overloads has yet to show.
+func TestAnOverloadIsServedPromptlyAndEnds(t *testing.T) {
+	playAll(t, map[string]scene{
+		"twice the peak":       {peak: 11, load: 2, arrival: 0.1, delay: 45, jitter: 5},
+		"three times the peak": {peak: 5, load: 3, arrival: 0.08, delay: 45, jitter: 5},
+		"invited retries":      {peak: 5, load: 2, arrival: 0.1, delay: 45, jitter: 5, clients: stock},
+		"refusals are dear":    {peak: 5, load: 1.5, arrival: 0.3, delay: 55, jitter: 10},
+		"a little too much":    {peak: 8, load: 1.3, arrival: 0.2, delay: 45, jitter: 5},
+		"barely too much":      {peak: 8, load: 1.05, arrival: 0.2, delay: 45, jitter: 5},
+		"a group that's far":   {peak: 5, load: 2, arrival: 0.1, delay: 100, jitter: 5},
+		"a quick group":        {peak: 20, load: 2, arrival: 0.1, delay: 8, jitter: 2},
+	}, func(t *testing.T, p *play) {
+		const from = sceneBegins + 6000
+		got, possible := p.between(from, sceneEnds), p.possible()*(sceneEnds-from)/1000
+		// The renewals that fail are those of the moments in which the queue is drained, to measure the delay.
+		leastRenewed := map[bool]float64{false: 0.99, true: 0.9}[p.load > 2 || p.delay > 75]
+		well := p.wellAfter(sceneEnds, playEnds-giveUp)
+		if t.Log(got.prompt/possible, got.renewalsPrompt/got.renewals, well); got.prompt < 0.85*possible || got.renewalsPrompt < leastRenewed*got.renewals || well > 1000 {
+			t.Errorf("%+v, of a possible %.0f; it is well %d ms after the end", got, possible, well)
+		}
+	})
+}
+
+func TestALoadThatCanBeServedIs(t *testing.T) {
+	playAll(t, map[string]scene{
+		"near the peak":           {peak: 12, load: 0.9, arrival: 0.25, delay: 60, jitter: 15},
+		"an election":             {peak: 12, load: 0.6, arrival: 0.25, delay: 60, outage: 280, jitter: 10},
+		"bursts":                  {peak: 11, load: 0.5, arrival: 0.25, delay: 45, burst: 5, jitter: 5},
+		"a slow group":            {peak: 11, load: 0.5, arrival: 0.25, delay: 200},
+		"a group slows":           {peak: 11, load: 0.5, arrival: 0.25, delay: 45, slower: 170},
+		"round trips of 600 ms":   {peak: 11, load: 0.5, arrival: 0.25, delay: 1500, clients: stock},
+		"those, and copies":       {peak: 11, load: 0.15, arrival: 0.25, delay: 1200},
+		"a cold disk's fits":      {peak: 6, load: 0.5, arrival: 0.25, delay: 60, jitter: 60, clients: stock},
+		"jitter near the peak":    {peak: 6, load: 0.8, arrival: 0.45, delay: 80, jitter: 35},
+		"patient requests":        {peak: 7, closed: 1400, usual: 0.45, arrival: 0.2, delay: 20, jitter: 15},
+		"a closed loop of 600 ms": {peak: 5, closed: 3000, usual: 0.45, arrival: 0.2, delay: 20, jitter: 15, clients: stock},
+		"a short pause":           {peak: 5, load: 0.2, arrival: 0.2, delay: 45, pause: 2000},
+		"that, with no copies":    {peak: 5, load: 0.2, arrival: 0.2, delay: 45, pause: 2000, clients: stock},
+		"a short outage":          {peak: 5, load: 0.2, arrival: 0.2, delay: 45, outage: 2000},
+	}, func(t *testing.T, p *play) {
+		if p.failed() > 0 {
+			t.Errorf("%.0f calls failed", p.failed())
+		}
+	})
+}
+
+func TestAStallNearThePeakIsOverInFiveSeconds(t *testing.T) {
+	playAll(t, map[string]scene{
+		"a pause":                       {peak: 5, load: 0.9, usual: 0.9, arrival: 0.1, delay: 45, pause: 5000},
+		"a pause, with invited retries": {peak: 5, load: 0.9, usual: 0.9, arrival: 0.1, delay: 45, pause: 5000, clients: stock},
+		"an outage":                     {peak: 5, load: 0.9, usual: 0.9, arrival: 0.1, delay: 45, outage: 5000},
+		"refusals are dear":             {peak: 8, load: 0.8, arrival: 0.3, delay: 45, outage: 5000},
+		"an outage that leaves it slow": {peak: 11, load: 0.5, arrival: 0.25, delay: 45, outage: 3000, slower: 170},
+	}, func(t *testing.T, p *play) {
+		end := sceneBegins + p.pause + p.outage
+		if well := p.wellAfter(end, sceneEnds); well > 5000 {
+			t.Errorf("it is well after %d ms", well)
+		}
+		for at := end / 100; at < end/100+50; at += 5 {
+			if renewed := p.renewed[at:][:5]; renewed[0]+renewed[1]+renewed[2]+renewed[3]+renewed[4] == 0 {
+				t.Errorf("no renewal is answered for half a second, from %d ms on", at*100-end)
+			}
+		}
+	})
+}
+
+func TestAFarGroupStillServes(t *testing.T) {
+	playAll(t, map[string]scene{
+		"in an overload":  {peak: 5, load: 2, arrival: 0.1, delay: 1200, clients: stock},
+		"all of a sudden": {peak: 11, load: 0.5, arrival: 0.25, delay: 45, slower: 1200, clients: stock},
+	}, func(t *testing.T, p *play) {
+		const from = sceneBegins + 5000
+		if got, possible := p.between(from, sceneEnds), p.possible()*(sceneEnds-from)/1000; got.served < 0.7*possible {
+			t.Errorf("%.0f of a possible %.0f are served", got.served, possible)
+		}
+	})
+}
+
+func TestAFloodShutsOutOnlyItsSender(t *testing.T) {
+	playAll(t, map[string]scene{
+		"of writes":   {peak: 5, load: 0.5, flood: 2, arrival: 0.1, delay: 45, jitter: 5},
+		"of renewals": {peak: 5, load: 0.5, flood: 2, floodRenews: true, arrival: 0.1, delay: 45, jitter: 5},
+	}, func(t *testing.T, p *play) {
+		if got := p.between(sceneBegins+3000, sceneEnds); got.prompt < 0.9*got.offered || got.renewalsPrompt < 0.99*got.renewals {
+			t.Errorf("of the others' calls: %+v", got)
+		}
+	})
+}
+
+// Reading every retry of every call took most of the processor from a reset that had to move data.
+func TestFewCallsAreReadInALongOutage(t *testing.T) {
+	p := scene{peak: 11, load: 0.5, arrival: 0.25, delay: 45, outage: 20_000}.play()
+	for second := sceneBegins/1000 + 3; second < sceneBegins/1000+20; second++ {
+		if p.read[second] > 2560 {
+			t.Errorf("%d calls are read in second %d", p.read[second], second)
+		}
+	}
+}
+
+// This is the claim of docs/CONVERGENCE.md.
+func TestTheLoadComesBackFromAnyState(t *testing.T) {
+	scenes := map[string]scene{}
+	for seed := range uint64(map[bool]int{true: 16, false: 100}[testing.Short()]) {
+		random := rand.New(rand.NewPCG(2, seed))
+		number := func() int {
+			return []int{0, -1, math.MaxInt, math.MinInt, random.Int(), random.IntN(1 << 14), random.IntN(5e9)}[random.IntN(7)]
+		}
+		span := func() time.Duration { return time.Duration(number()) }
+		s := scene{
+			seed: seed, peak: 2 + 6*random.Float64(), load: 0.1 + 0.7*random.Float64(), arrival: 0.1, delay: 8 + random.IntN(60), clients: manner(random.IntN(2)),
+			damaged: &Controller{number(), span(), span(), span(), span(), span(), span(), number(), number(), number()},
+		}
+		s.usual, s.unread, s.admitted = s.load, random.IntN(int(20_000*s.peak)), random.IntN(16<<10)
+		scenes[fmt.Sprint(seed)] = s
+	}
+	playAll(t, scenes, func(t *testing.T, p *play) {
+		backlog := int((float64(p.unread)*p.arrival + float64(p.admitted)) / p.peak)
+		// Where a whole number of copies just fills the group, the queue neither grows nor drains. Calls are answered, but late.
+		if copies := 1 / p.load; p.clients == hasty && math.Abs(copies/math.Round(copies)-1) < 0.05 {
+			p.lateIsWell = true
+		}
+		if well := p.wellAfter(sceneBegins, playEnds-giveUp); well > 10_000+2*backlog || p.controller.Overloaded() || p.controller.Deaf() {
+			t.Errorf("with %d ms of backlog it is well after %d ms, and ends as %+v", backlog, well, p.controller)
+		} else {
+			t.Log("beyond twice the backlog:", well-2*backlog)
+		}
+	})
+}
+
+// room counts the calls of no age that may wait, each of another client's.
+func (c Controller) room(standing Standing) (ahead int) {
+	for c.Judge(Call{}, Load{Others: ahead}, standing) == Admit {
+		ahead++
+	}
+	return ahead
+}
+
+func TestAQueueSoLongThatAllOfItExpiresIsCut(t *testing.T) {
+	c := Controller{capacity: 16 << 10}
+	for range 10 {
+		c.Observe(0, c.room(Abreast), 3500*time.Millisecond)
+		c.Review(Period)
+	}
+	if room := c.room(Abreast); room != calmRoom {
+		t.Errorf("%d calls may wait", room)
+	}
+}
+
+func TestAReplicaThatLagsKeepsItsClientsOnlyWhileItForwardsQuickly(t *testing.T) {
+	const offered = 2000 // in a second
+	for wait, keeps := range map[time.Duration]bool{50 * time.Millisecond: true, time.Second: false} {
+		var c Controller
+		wanted := int(offered * wait.Seconds())
+		for range 100 {
+			waiting := min(wanted, c.room(Lagging))
+			c.Observe(int(time.Duration(waiting)*Period/wait), waiting, wait)
+			c.Review(Period)
+		}
+		if room := c.room(Lagging); keeps && room < wanted || !keeps && room > leastRoom {
+			t.Errorf("with waits of %v, %d calls may wait", wait, room)
+		}
+	}
+}
+
+func TestAStarvedMachineServesAFewCallsOfAnyAge(t *testing.T) {
+	for _, c := range []Controller{{}, {capacity: 1}, {capacity: 1, overload: memory}} {
+		for _, renewal := range []bool{false, true} {
+			if c.Judge(Call{Age: time.Hour, Renewal: renewal}, Load{Renewals: 3, Others: 3}, Lagging) != Admit {
+				t.Errorf("%+v refuses, and renewal is %v", c, renewal)
+			}
+		}
+	}
+}

@@ -1,0 +1,75 @@
+package batcher
+
+import (
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/frontend/admission"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+)
+
+// load totals some requests that are queued or in a pending batch.
+type load struct {
+	admission.Load
+	bytes int
+}
+
+func (l load) requests() int { return l.Renewals + l.Others }
+
+func (l load) with(sign int, c *call) load {
+	if l.bytes += sign * len(c.wrapped); c.renewal {
+		l.Renewals += sign
+	} else {
+		l.Others += sign
+	}
+	return l
+}
+
+func nameOf(client *backend.Client) string {
+	if client == nil {
+		return ""
+	}
+	return client.Name
+}
+
+// add adds calls to the totals, or subtracts them if sign is -1.
+func (b *Batcher) add(sign int, calls ...call) {
+	for i := range calls {
+		c, name := &calls[i], nameOf(calls[i].client)
+		b.load, b.loads[name] = b.load.with(sign, c), b.loads[name].with(sign, c)
+	}
+}
+
+// judge applies the rule for overload to a request that begins a call, and the limits on memory to all.
+func (b *Batcher) judge(request *backend.Request, own load, standing admission.Standing, now time.Time) error {
+	if !request.Arrived.IsZero() {
+		switch b.admission.Judge(admission.Call{Age: now.Sub(request.Arrived), Renewal: request.Renewal, Own: own.Load}, b.Load, standing) {
+		case admission.Retry:
+			return errNoRoom
+		case admission.Refuse:
+			return backend.ErrFinal
+		case admission.Admit:
+		}
+	}
+	// One client can reach a limit. Those who hold less may pass it by an eighth.
+	full := func(all, own, limit int) bool { return all+own/8 >= limit+limit/8 }
+	if request.Renewal && full(b.Renewals, own.Renewals, maxRequests) ||
+		!request.Renewal && (full(b.requests(), own.requests(), maxRequests) || full(b.bytes, own.bytes, maxBytes)) {
+		return errNoRoom
+	}
+	return nil
+}
+
+// Precheck implements [backend.Backend].
+func (b *Batcher) Precheck(request backend.Request) error {
+	standing := b.destination.Condition().Standing
+	b.mu.Lock()
+	err := b.judge(&request, b.loads[nameOf(request.Client)], standing, time.Now())
+	if b.mu.Unlock(); err == nil || b.destination.Refusal() != nil { // Submit will give the better reason
+		return nil
+	}
+	b.Metrics.Refused.Inc()
+	return err
+}
+
+// TurnsAway reports whether renewals have been refused in the last 2 s, through no fault of their clients'. It takes no lock.
+func (b *Batcher) TurnsAway() bool { return b.turnsAway.Load() }

@@ -1,0 +1,55 @@
+# One rule for overload: a call's age, and the work ahead of it, must fit a budget
+
+2027-01-09
+
+**Problem.** Offered twice its peak by hasty clients, a group answered under 1% of that peak within 300 ms. After a stall of 5 s at 90% of its peak it did not come back in 17 s.
+We had [blamed the rig](../results/2027-01-08-after-all-nine-are-starved.md). But the server collapses by itself: the real queue is in the sockets, where no call had an age, and [the last rule's model](bear-a-queue-until-it-lasts.md) had no sockets.
+
+**How we knew.** A tester put three replicas on one core, with a wire that kept time. They answered 14,000 calls a second while clients were served 3,000. The rest were copies, or had been given up.
+A trial that refused old calls ended that collapse. We then gave the model sockets, a loop that shares the processor with the group, and clients that copy and retry.
+
+**Options.** These are runs of that model. The first four columns are the percentage of what is possible that was served within 300 ms, and then that of renewals. *Dear* is 1.5 times the peak, where a refusal costs 30% of a call.
+The next are the seconds until 99% are well after a pause of 5 s at 90% of the peak, where a refusal costs 10% and 15%; and after an outage that leaves the group slow.
+
+| | twice the peak | three times | dear | others beside a flood | pause | slow | failed after 2 s at a fifth of the peak |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| **chosen** | 98 / 100 | 96 / 93 | 96 / 100 | 100 / 100 | 2.8; 4.1 | 4.5 | 0 |
+| a call has no age | 98 / 100 | 96 / 92 | **0 / 0** | 100 / 100 | 3.9; **8.4** | 4.4 | **1,112** |
+| the budget is always long | **13 / 11** | **21 / 17** | **0 / 0** | **8 / 15** | 4.1; 9.2 | over 21 | 0 |
+| every refusal invites a retry | **12 / 18** | **5 / 5** | **0 / 0** | 100 / 100 | **over 19** | 8.7 | 0 |
+| the first refusals begin an overload | 98 / 100 | 96 / 93 | 95 / 100 | 100 / 100 | 2.1; 3.4 | 4.5 | **1,680** |
+| a full queue begins it no sooner than old calls do | 98 / 100 | 96 / 93 | 82 / 88 | 100 / 100 | 3.0; 4.8 | 4.5 | 0 |
+| the queue is never drained to measure the delay | 97 / 100 | 97 / 97 | 96 / 100 | 100 / 100 | 2.8; 4.1 | **over 21** | 0 |
+| renewals are like other calls | 98 / **44** | 98 / **27** | 95 / **50** | 100 / 100 | 2.6; 3.4 | 0.3 | 0 |
+| a client's own calls count no more than others' | 98 / 100 | 96 / 93 | 96 / 100 | **47** / 100 | 2.8; 4.1 | 4.5 | 0 |
+
+**Choice.** Package `admission`, which is pure. A call is admitted if its age, and the time to serve those ahead of it, fit a budget of 1 s. After refusals for 1 s, or a third of that with a full queue, the budget is 150 ms and refusals are final.
+Both budgets grow with the group's own delay. Renewals have a room of their own, and no age shuts them out. A client's own calls count again in part, as in a switch's shared buffer, so nobody has to be named as a flood.
+
+**Wrong guesses.** That the group's own delay could be inferred while calls queue. By Little's law a slow group and a full one look the same. Letting the guess sink throttled a group of 215 ms to a quarter of its load for ever.
+Raising it when waits stayed long mistook a queue of renewals for delay, and three times the peak then served nothing in time. So, as in BBR, the queue is drained now and then, but only while waits are long.
+
+## More that failed
+
+- **A budget that eases from 150 to 250 ms as an overload ends.** It changed nothing, or made 1.02 times the peak worse: 69% against 78%.
+- **A long budget of 700 ms.** A closed loop that waits 800 ms was then refused, asked again at once, and lost half of its throughput.
+- **Room for two seconds of renewals, and a delay that is timed by a batch's first call.** A pause then took 7.4 s to pass, and not 4.0: the dead renewals came first, and were taken for delay.
+- **Old renewals with their whole room in an overload.** They took the processor from the loop, and 1.3 times the peak served nothing in time.
+
+## What it replaced, and what stays
+
+Gone are the scaling by unread time, the count of held and of expected requests, the ration in an outage, the allowance for a cold store, the search for floods, and the flags that let a request past the limit.
+The batcher judges a request as it is submitted. etcd's API and HTTP ask the same question at a call's headers, which changes nothing unless the answer is no.
+
+- **A call's age** in gRPC is an upper bound, from when the loop last found its socket empty. In HTTP it is the kernel's. A call that is decoded on a goroutine is judged by its age only at its headers, or a large one could never pass on a slow machine.
+- **The slow start of costly writes** (`window.go`) stays. It refuses nothing, and the rule cannot see what a write costs: beside cheap calls, the capacity stays high while a hundred costly writes all time out.
+- **The ration of cold keys** stays, since one limit would refuse the warm ones too. So does the **measure of lag**, which also moves watches.
+  A replica that lags now sends calls away only if it takes twice as long as an overloaded peer would, and never for that alone a renewal.
+
+## What it does not cure
+
+- Clients that take no refusal for final. In the model, twice the peak then serves 31% in time. A closed loop that waits for over a second does the same.
+- A load whose copies cannot even be refused: four times the peak, where a refusal costs 24%, had not ended 6 s after the load fell.
+- Where a whole number of copies just fills the group, as two do at half of its peak, the queue neither grows nor drains. Calls are answered, but late: for 16 s in one run.
+- At 1.02 times the peak the overload ends and begins again, and 77% are prompt.
+- While the queue is drained, renewals are refused too: 7% of them at three times the peak.
