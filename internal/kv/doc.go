@@ -35,6 +35,7 @@
 // Each table has one owner, which alone writes it. A part calls only those above it.
 //
 //	accountKeeper    accounts.go             each client's share of the state
+//	spellKeeper      spells.go               how long leases' time has stood still for the holders that census.go misses
 //	cohortKeeper     cohorts.go              the ages of leases, as a majority has timed them
 //	graceKeeper      forgotten.go            how long a lock must wait after a loss
 //	epochKeeper      epochs.go               the records of epochs

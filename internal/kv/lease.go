@@ -103,7 +103,7 @@ func (k *leaseKeeper) grant(r *pb.LeaseGrantRequest) *pb.LeaseGrantResponse {
 	}
 	k.accounts.countLease(k.client, +1)
 	ttl := max(r.Ttl, MinTTL)
-	k.start(id, ttl, k.named)
+	k.start(id, ttl, k.named, granted)
 	return &pb.LeaseGrantResponse{Id: id, Ttl: ttl}
 }
 
@@ -120,17 +120,17 @@ func (k *leaseKeeper) renew(id int64) *pb.LeaseRenewResponse {
 		k.fail(pb.Error_ERROR_LEASE_NOT_FOUND)
 		return nil
 	}
-	k.start(id, l.ttl, l.owner)
+	k.start(id, l.ttl, l.owner, renewed)
 	response := k.spares.renew.take()
 	response.Id, response.Ttl = id, l.ttl
 	return response
 }
 
-func (k *leaseKeeper) start(id, ttl int64, owner Owner) {
+func (k *leaseKeeper) start(id, ttl int64, owner Owner, why occasion) {
 	l := lease{ttl: ttl, renewal: k.meta.nextSerial(), owner: owner}
 	k.save(id, l)
 	k.meta.longestTTL = max(k.meta.longestTTL, ttl)
-	k.host.Timers.restart(id, l, k.meta.epoch)
+	k.host.Timers.restart(id, l, k.meta.epoch, why)
 }
 
 func (k *leaseKeeper) remove(id int64, l lease) {

@@ -10,6 +10,7 @@ import (
 // leaseWatch keeps this replica's [Timers] in step with the leases, and makes its votes and claims. It only reads the store.
 type leaseWatch struct {
 	*transaction
+	spells  *spellKeeper
 	cohorts *cohortKeeper
 	graces  *graceKeeper
 	audit   *auditor
@@ -17,8 +18,15 @@ type leaseWatch struct {
 }
 
 func (w *leaseWatch) tick(elapsed time.Duration) (data []byte) {
-	w.host.Timers.ticked += elapsed
-	return w.count(w.host.Timers.slow(w.host.Timers.timeToCount(elapsed)))
+	t := w.host.Timers
+	t.ticked += elapsed
+	served := t.timeToCount(elapsed)
+	t.census.take(t, served, w.meta.epoch)
+	withheld := t.standstill.withhold(served, w.spells.current(), t.census.found, &w.meta)
+	if t.sinceRevote = min(max(t.sinceRevote, 0), revoteAfter) + withheld; t.sinceRevote >= revoteAfter {
+		t.revote()
+	}
+	return w.count(t.slow(served - withheld))
 }
 
 // count lets time pass for the leases, and returns the data of a batch that votes to end those that have run out.

@@ -162,11 +162,13 @@ type Figures struct {
 	Keys, Leases, DataBytes int64
 	// BackedUp says that a client has saved a backup since the last call of [Machine.Figures].
 	BackedUp bool
+	// LeasesStandStill says that this replica counts no time against leases, since many holders are missing.
+	LeasesStandStill bool
 }
 
 // Figures returns those of the last call.
 func (m *Machine) Figures() Figures {
-	return Figures{m.tx.meta.keys, m.tx.meta.leases, m.tx.meta.charged(), m.backup.takeSaved()}
+	return Figures{m.tx.meta.keys, m.tx.meta.leases, m.tx.meta.charged(), m.backup.takeSaved(), m.Timers.standstill.still}
 }
 
 func (t *meta) charged() int64 { return t.dataBytes + t.staged.dataBytes }

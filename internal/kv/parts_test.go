@@ -18,6 +18,7 @@ import (
 // owners says which types may write each table. Several keep a row of their own beside the meta, and a salvage leaves traces for lost records.
 var owners = map[string][]string{
 	"accountKeeper":  {"accounts"},
+	"spellKeeper":    {"cohorts"},
 	"cohortKeeper":   {"cohorts"},
 	"graceKeeper":    {"forgotten", "metadata"},
 	"epochKeeper":    {"epochs"},

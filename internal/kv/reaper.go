@@ -66,7 +66,7 @@ func (p *reaper) revoke(id int64) (finished bool) {
 	case p.rationing && l.ttl > 0:
 		p.fail(pb.Error_ERROR_BUSY) // with a whole request's limits it may end at once
 	default:
-		p.leases.start(id, 0, l.owner)
+		p.leases.start(id, 0, l.owner, granted)
 	}
 	return finished
 }

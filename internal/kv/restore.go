@@ -74,7 +74,7 @@ func (k *restoreKeeper) step(r *pb.RestoreRequest) *pb.RestoreResponse {
 	if !underWay {
 		k.accounts.countLease(0, +1)
 	}
-	k.leases.start(RestoreLease, restoreTTL, 0)
+	k.leases.start(RestoreLease, restoreTTL, 0, granted)
 	if backup := r.GetBegin(); backup != nil {
 		k.meta.restoring, k.meta.staged = int64(r.Id), totals{}
 		k.save(&pb.Restore{Id: r.Id, Backup: backup, EndsHolds: r.EndsHolds})

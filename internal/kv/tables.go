@@ -16,7 +16,7 @@ type table byte
 
 const (
 	attachments    table = 'a' // lease, key: nothing
-	cohorts        table = 'c' // nothing: the ages of the leases
+	cohorts        table = 'c' // nothing: the ages of the leases; or "spell": a spell
 	tombstones     table = 'd' // key: the record of its deletion, while history has that
 	epochs         table = 'e' // epoch: a pb.Epoch
 	forgotten      table = 'f' // name of a lock: the longest TTL of the places that a restore took from its queue

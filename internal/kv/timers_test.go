@@ -16,7 +16,7 @@ func TestBucketsFindExactlyTheTimersThatAreDue(t *testing.T) {
 		timers, found := &Timers{now: start, nowCheck: checkOfClock(start)}, 0
 		for range 5000 {
 			for range 5 {
-				timers.restart(random.Int64N(1000), lease{ttl: []int64{0, 2, 10, MaxTTL}[random.IntN(4)]}, 1)
+				timers.restart(random.Int64N(1000), lease{ttl: []int64{0, 2, 10, MaxTTL}[random.IntN(4)]}, 1, renewed)
 			}
 			timers.remove(random.Int64N(1000))
 			timers.advance(tick)

@@ -14,6 +14,7 @@ import (
 // stateGauges carries the state machine's figures from its goroutine to a scrape.
 type stateGauges struct {
 	keys, leases, dataBytes atomic.Int64
+	leasesStandStill        atomic.Bool
 	backedUp                atomic.Pointer[time.Time]
 }
 
@@ -21,6 +22,7 @@ func (g *stateGauges) note(figures kv.Figures) {
 	g.keys.Store(figures.Keys)
 	g.leases.Store(figures.Leases)
 	g.dataBytes.Store(figures.DataBytes)
+	g.leasesStandStill.Store(figures.LeasesStandStill)
 	if figures.BackedUp {
 		g.backedUp.Store(new(time.Now()))
 	}
@@ -32,6 +34,12 @@ func (g *stateGauges) register(with promauto.Factory) {
 	}
 	gauge("keys", "Keys in the state.", func() float64 { return float64(g.keys.Load()) })
 	gauge("leases", "Leases in the state.", func() float64 { return float64(g.leases.Load()) })
+	gauge("leases_stand_still", "1 while no time counts against leases, because many holders are out of touch.", func() float64 {
+		if g.leasesStandStill.Load() {
+			return 1
+		}
+		return 0
+	})
 	gauge("data_bytes", "What counts against the quota.", func() float64 { return float64(g.dataBytes.Load()) })
 	gauge("backup_age_seconds", "The time since a client told this worker that it had saved a backup, or +Inf.", func() float64 {
 		if at := g.backedUp.Load(); at != nil {

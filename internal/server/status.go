@@ -48,6 +48,8 @@ type Status struct {
 	LastResetEpoch uint64 `json:"last_reset_epoch,omitempty"`
 	// LostRevisions counts the requests that named a revision which only a lost write can have had.
 	LostRevisions uint64 `json:"lost_revisions,omitempty"`
+	// LeasesStandStill says that no time counts against leases, because many holders are out of touch.
+	LeasesStandStill bool `json:"leases_stand_still,omitempty"`
 	// Version is that of the program, as "keelhaul version" prints it.
 	Version string `json:"version"`
 	// DiskFreeBytes is the space available on the file system of the data directory.
@@ -135,6 +137,7 @@ func (s *server) status(detailed bool) Status {
 		LeaderChanges: m.leaderChanges.Load(), Resets: m.resets.Load(), RepairBytes: m.repairBytes.Load(), LostRevisions: m.lostRevisions.Load(),
 		Group: s.config.GroupName(), Region: s.config.Region, Version: version.String(), DiskFreeBytes: diskFreeBytes(s.config.DataDir), DiskTrouble: s.diskTrouble(),
 	}
+	status.LeasesStandStill = m.state.leasesStandStill.Load()
 	status.Voters = s.config.Manifest().Membership().Seats().Names()
 	for _, member := range s.config.Members() {
 		status.Addresses = append(status.Addresses, member.HTTP)

@@ -1,0 +1,92 @@
+package kv
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
+)
+
+const (
+	// Many holders are missing if fewestMissing are, and they are one in missingShare of those that renew.
+	// That is well under the share of one replica or gateway.
+	fewestMissing, missingShare = 100, 32
+	// censusPeriod is how long one pass over the timers takes.
+	censusPeriod = claimInterval
+	// recently is the most time that a lease may have left, if it is to show that its holder is in touch.
+	recently = 2 * longestSpell
+)
+
+// census counts the holders that are overdue with a renewal. It goes by names, so one client counts once, however many leases it has.
+// A holder is missing if one of its leases is overdue, and it renews no other short one.
+//
+// Invariant: found is what the last pass saw.
+// Restored: each pass begins afresh, so after two periods from any state.
+type census struct {
+	// at is how far the pass has got.
+	at time.Duration
+	// holders has three sets of names, each with a bit for a name's hash.
+	holders []struct{ renewing, inTouch, overdue uint64 }
+	// seen is of this pass, and found of the last.
+	seen, found absences
+}
+
+type absences struct {
+	many bool
+	// earliest is the lowest serial number of a renewal whose successor is overdue, or zero.
+	earliest int64
+}
+
+// take goes on with the pass, over as many timers as fall to so much time.
+func (c *census) take(t *Timers, elapsed time.Duration, epoch int64) {
+	if c.at <= 0 || c.at >= censusPeriod || len(c.holders) == 0 {
+		c.begin(len(t.timers))
+	}
+	from := c.at
+	c.at += min(elapsed, censusPeriod-c.at)
+	place := func(at time.Duration) int64 { return int64(len(t.timers)) * int64(at) / int64(censusPeriod) }
+	for i := place(from); i < place(c.at); i++ {
+		timer := &t.timers[i]
+		if left := timer.left(t.now); timer.overdueAt > 0 && left > 0 && !timer.voted && timer.epoch == epoch {
+			c.note(timer, left)
+		}
+	}
+	if c.at == censusPeriod {
+		c.seen.many = c.manyAreMissing()
+		c.found = c.seen
+	}
+}
+
+// begin makes room for 16 bits a timer, so that few names share one.
+func (c *census) begin(timers int) {
+	words := timers/4 + 1
+	if cap(c.holders) < words || cap(c.holders) > 4*words {
+		c.holders = make([]struct{ renewing, inTouch, overdue uint64 }, 2*words)
+	}
+	c.at, c.seen, c.holders = 0, absences{}, c.holders[:words]
+	clear(c.holders)
+}
+
+func (c *census) note(timer *timer, left time.Duration) {
+	hash := checksum.OfNumbers(uint64(timer.owner))
+	word, _ := bits.Mul64(hash, uint64(len(c.holders)))
+	sets, bit := &c.holders[word], uint64(1)<<(hash%64)
+	switch sets.renewing |= bit; {
+	case left < timer.overdueAt:
+		sets.overdue |= bit
+		c.seen.earliest = min(cmp.Or(c.seen.earliest, math.MaxInt64), timer.renewal)
+	case left <= recently:
+		sets.inTouch |= bit
+	}
+}
+
+func (c *census) manyAreMissing() bool {
+	renewing, missing := 0, 0
+	for _, sets := range c.holders {
+		renewing += bits.OnesCount64(sets.renewing)
+		missing += bits.OnesCount64(sets.overdue &^ sets.inTouch)
+	}
+	return missing >= max(fewestMissing, renewing/missingShare)
+}
