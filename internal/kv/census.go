@@ -23,25 +23,27 @@ const (
 // A holder is missing if one of its leases is overdue, and it renews no other short one.
 //
 // Invariant: found is what the last pass saw.
-// Restored: each pass begins afresh, so after two periods from any state.
+// Restored: each pass begins afresh, so after three periods from any state.
 type census struct {
 	// at is how far the pass has got.
 	at time.Duration
-	// holders has three sets of names, each with a bit for a name's hash.
+	// holders has three sets of names, each with a bit for a name's hash. It is empty if the last pass found few leases overdue.
 	holders []struct{ renewing, inTouch, overdue uint64 }
 	// seen is of this pass, and found of the last.
 	seen, found absences
 }
 
 type absences struct {
-	many bool
+	// many is of holders.
+	many   bool
+	leases int
 	// earliest is the lowest serial number of a renewal whose successor is overdue, or zero.
 	earliest int64
 }
 
 // take goes on with the pass, over as many timers as fall to so much time.
 func (c *census) take(t *Timers, elapsed time.Duration, epoch int64) {
-	if c.at <= 0 || c.at >= censusPeriod || len(c.holders) == 0 {
+	if c.at <= 0 || c.at >= censusPeriod {
 		c.begin(len(t.timers))
 	}
 	from := c.at
@@ -61,22 +63,26 @@ func (c *census) take(t *Timers, elapsed time.Duration, epoch int64) {
 
 // begin makes room for 16 bits a timer, so that few names share one.
 func (c *census) begin(timers int) {
-	words := timers/4 + 1
-	if cap(c.holders) < words || cap(c.holders) > 4*words {
-		c.holders = make([]struct{ renewing, inTouch, overdue uint64 }, 2*words)
+	c.at, c.seen, c.holders = 0, absences{}, nil
+	if c.found.leases >= fewestMissing {
+		c.holders = make([]struct{ renewing, inTouch, overdue uint64 }, timers/4+1)
 	}
-	c.at, c.seen, c.holders = 0, absences{}, c.holders[:words]
-	clear(c.holders)
 }
 
 func (c *census) note(timer *timer, left time.Duration) {
+	if left < timer.overdueAt {
+		c.seen.leases++
+		c.seen.earliest = min(cmp.Or(c.seen.earliest, math.MaxInt64), timer.renewal)
+	}
+	if len(c.holders) == 0 {
+		return
+	}
 	hash := checksum.OfNumbers(uint64(timer.owner))
 	word, _ := bits.Mul64(hash, uint64(len(c.holders)))
 	sets, bit := &c.holders[word], uint64(1)<<(hash%64)
 	switch sets.renewing |= bit; {
 	case left < timer.overdueAt:
 		sets.overdue |= bit
-		c.seen.earliest = min(cmp.Or(c.seen.earliest, math.MaxInt64), timer.renewal)
 	case left <= recently:
 		sets.inTouch |= bit
 	}

@@ -244,7 +244,7 @@ func TestTimeStandsStillForAMinuteAtMostFromAnyState(t *testing.T) {
 				s := &r.Timers.standstill
 				*s = standstill{opened: wrong, epoch: 1, since: wrong, stood: time.Duration(wrong), ran: -time.Duration(wrong)}
 				s.sum = s.checksum()
-				r.Timers.census = census{at: time.Duration(wrong), found: absences{true, wrong}}
+				r.Timers.census = census{at: time.Duration(wrong), found: absences{true, int(wrong), wrong}}
 			}
 			f.lose(1, never)
 			f.losesAfter(fleetTTL-fleetPeriod-tick, 0)
