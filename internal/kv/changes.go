@@ -1,10 +1,8 @@
 package kv
 
 import (
-	"encoding/binary"
 	"slices"
 
-	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
@@ -47,11 +45,7 @@ func (tx *transaction) expectChanges(size int64) {
 }
 
 func (tx *transaction) finishChanges(first int64) []byte {
-	for _, n := range [...]int64{tx.meta.epoch, first, tx.meta.index} {
-		tx.changes = binary.BigEndian.AppendUint64(tx.changes, uint64(n))
-	}
-	checksum := checksum.Of(tx.changes)
-	tx.changes = append(tx.changes, checksum[:]...)
+	tx.changes = Changes{Epoch: uint64(tx.meta.epoch), First: uint64(first), Last: uint64(tx.meta.index)}.AppendFooter(tx.changes)
 	if reuse(tx.changes) == nil {
 		return tx.changes // too large to be used again
 	}

@@ -117,6 +117,14 @@ func (c *Caller) OnRevoked(cancel context.CancelCauseFunc) (detach func() bool) 
 	return context.AfterFunc(b.life, func() { cancel(context.Cause(b.life)) })
 }
 
+// Ended returns nil, or why the caller's badge will never serve again.
+func (c *Caller) Ended() error {
+	if b := c.badge.Load(); b != nil {
+		return context.Cause(b.life)
+	}
+	return nil
+}
+
 // Certificates describes the certificate of each connection.
 func (ctl *Controller) Certificates() (all []rights.Listing) {
 	list, now := ctl.Revocations(), ctl.config.Now()

@@ -40,6 +40,7 @@ const (
 	requestProducer       = 24
 	requestProducerList   = 25
 	requestProducerRetire = 26
+	requestRevocations    = 30
 	requestAudit          = 36
 	requestAuditSet       = 37
 	requestAuditList      = 38
@@ -48,10 +49,10 @@ const (
 	opRange, opTxn         = 1, 4
 )
 
-// inspect decides whether a client may make a request, and whether it can skip
+// Inspect decides whether a client may make a request, and whether it can skip
 // the log. The state machine decodes and judges it anyway, so here it is only
 // skimmed, which allocates nothing.
-func inspect(wrapped []byte) (backend.Request, pb.Error) {
+func Inspect(wrapped []byte) (backend.Request, pb.Error) {
 	size := len(wrapped) - pb.ChecksumSize
 	switch {
 	case len(wrapped) > maxRequestBytes:
@@ -65,6 +66,16 @@ func inspect(wrapped []byte) (backend.Request, pb.Error) {
 		s.code = pb.Error_ERROR_MALFORMED
 	}
 	return backend.Request{Wrapped: wrapped, ReadOnly: !s.writes, Renewal: s.renews, Privileged: s.restores}, s.code
+}
+
+// InspectRevocations is for the one request that a gateway may make, and no client. It reports whether this is that.
+func InspectRevocations(wrapped []byte) (_ backend.Request, is bool) {
+	body := wrapped[:max(len(wrapped)-pb.ChecksumSize, 0)]
+	if number, _, size := protowire.ConsumeField(body); number != requestRevocations || size != len(body) {
+		return backend.Request{}, false
+	}
+	request, err := pb.UnwrapRequest(wrapped)
+	return backend.Request{Wrapped: wrapped, ReadOnly: err == nil && kvapi.ReadOnly(request)}, err == nil
 }
 
 type skim struct {
@@ -141,8 +152,16 @@ func (s *skim) fields(message []byte, visit func(protowire.Number, []byte)) {
 
 var errTooManyCalls = errors.New("keelhaul: the message has too many parts")
 
-// decodeCalls counts the calls in a message before it decodes them. No valid one is shorter than its checksum.
-func decodeCalls(encoded []byte, calls *pb.Calls) error {
+// DecodeList decodes a message that has a list of calls, whose bytes the result shares.
+func DecodeList(encoded []byte, list interface{ UnmarshalVTUnsafe([]byte) error }) error {
+	if err := CountCalls(encoded); err != nil {
+		return err
+	}
+	return list.UnmarshalVTUnsafe(encoded)
+}
+
+// CountCalls refuses a message that would decode to far more than its size. No valid call is shorter than its checksum.
+func CountCalls(encoded []byte) error {
 	// Up to this size no message can decode to much.
 	const harmless = 1 << 10
 	for rest, room := encoded, len(encoded)/pb.ChecksumSize; len(encoded) > harmless && len(rest) > 0; room-- {
@@ -154,5 +173,5 @@ func decodeCalls(encoded []byte, calls *pb.Calls) error {
 		}
 		rest = rest[size:]
 	}
-	return calls.UnmarshalVTUnsafe(encoded)
+	return nil
 }

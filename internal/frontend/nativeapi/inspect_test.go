@@ -40,12 +40,12 @@ func everyRequest() (requests []*pb.Request) {
 func TestInspectAgreesWithTheStateMachine(t *testing.T) {
 	for _, request := range everyRequest() {
 		wrapped := pb.WrapRequest(request)
-		got, code := inspect(wrapped)
+		got, code := Inspect(wrapped)
 		internal := request.GetExpiryVotes() != nil || request.GetRevocations() != nil || request.GetNextManifest() != nil
 		if internal != (code != pb.Error_ERROR_NONE) || got.ReadOnly != (!internal && kvapi.ReadOnly(request)) {
 			t.Errorf("%v: read-only %v, %v", request, got.ReadOnly, code)
 		}
-		if allocations := testing.AllocsPerRun(10, func() { inspect(wrapped) }); allocations > 0 {
+		if allocations := testing.AllocsPerRun(10, func() { Inspect(wrapped) }); allocations > 0 {
 			t.Errorf("%v: %v allocations", request, allocations)
 		}
 	}
@@ -56,7 +56,7 @@ func TestInspectStopsAtEndlessNesting(t *testing.T) {
 	for range 2 * maxDepth {
 		txn = &pb.TxnRequest{Success: []*pb.Op{{Op: &pb.Op_Txn{Txn: txn}}}}
 	}
-	if _, code := inspect(pb.WrapRequest(&pb.Request{Op: &pb.Request_Txn{Txn: txn}})); code != pb.Error_ERROR_TOO_MANY_OPS {
+	if _, code := Inspect(pb.WrapRequest(&pb.Request{Op: &pb.Request_Txn{Txn: txn}})); code != pb.Error_ERROR_TOO_MANY_OPS {
 		t.Fatal(code)
 	}
 }
@@ -67,7 +67,7 @@ func TestScreenRefusesWhatItCannotWalk(t *testing.T) {
 	if calls := new(pb.Calls); calls.UnmarshalVT(message) != nil || len(calls.Calls) != 1000 {
 		t.Fatal("the decoder has become stricter")
 	}
-	if decodeCalls(message, new(pb.Calls)) == nil {
+	if DecodeList(message, new(pb.Calls)) == nil {
 		t.Error("the screen passed it")
 	}
 }
@@ -78,7 +78,7 @@ func TestRestoreIsDecodedOnlyForAClientWithAllRights(t *testing.T) {
 	caller := access.New(access.Config{}).Enter(io.NopCloser(nil), &net.TCPAddr{}, 0)
 	caller.Identify(rights.OwnCredential(new(x509.Certificate)))
 	allocations := testing.AllocsPerRun(10, func() {
-		request, _ := inspect(wrapped)
+		request, _ := Inspect(wrapped)
 		caller.Submit(nil, request, func(reply backend.Reply, _ error) {
 			if code := must(pb.UnwrapResponse(reply.Wrapped, wrapped)).Error; code != pb.Error_ERROR_DENIED {
 				t.Error(code)
@@ -101,7 +101,7 @@ func FuzzInspect(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte) {
 		checksum := checksum.Of(body)
 		wrapped := append(body[:len(body):len(body)], checksum[:]...)
-		got, code := inspect(wrapped)
+		got, code := Inspect(wrapped)
 		if code != pb.Error_ERROR_NONE {
 			return
 		}

@@ -80,7 +80,7 @@ func (s *Service) Register(server grpc.ServiceRegistrar) { pb.RegisterKeelhaulSe
 func (s *Service) Do(ctx context.Context, call *pb.Call) (*pb.Replies, error) {
 	reply := &pb.Reply{Id: call.Id}
 	replies := &pb.Replies{Replies: []*pb.Reply{reply}}
-	request, code := inspect(call.Wrapped)
+	request, code := Inspect(call.Wrapped)
 	if code != pb.Error_ERROR_NONE {
 		reply.Wrapped = rejection(code, call.Wrapped)
 		return replies, nil
@@ -155,6 +155,12 @@ func (s *Service) Top(ctx context.Context, request *pb.TopRequest) (*pb.TopRespo
 }
 
 func plausible(seal []byte) bool { return len(seal) > 0 && len(seal) <= maxSealBytes }
+
+// Plausible returns as many of some seals as are worth judging.
+func Plausible(seals [][]byte) [][]byte {
+	seals = slices.DeleteFunc(seals, func(seal []byte) bool { return !plausible(seal) })
+	return seals[:min(len(seals), maxSeals)]
+}
 
 // rejection answers a request that is wrong in itself. It has no header, since
 // it says nothing about the group's state.

@@ -104,7 +104,7 @@ func (s *stream) Receive(m rpc.Message) bool {
 	}
 	s.call.Hold(-s.inCost)
 	s.in, s.next, s.arrived = pb.Calls{Calls: s.in.Calls[:0]}, 0, s.call.Arrived()
-	if err := decodeCalls(m.Keep().Bytes, &s.in); err != nil {
+	if err := DecodeList(m.Keep().Bytes, &s.in); err != nil {
 		s.close()
 		s.call.Finish(rpc.Undecodable(err))
 		return true
@@ -191,7 +191,7 @@ func (s *stream) restartWaiting() {
 
 // start submits or answers a call, unless there is no room even for a refusal.
 func (s *stream) start(call *pb.Call) bool {
-	request, code := inspect(call.Wrapped)
+	request, code := Inspect(call.Wrapped)
 	size := len(call.Wrapped)
 	s.mutex.Lock()
 	switch {

@@ -55,7 +55,7 @@ func (s *Service) Watch(call *pb.Call, wire pb.Keelhaul_WatchServer) error {
 }
 
 func historyRequest(wrapped []byte) (*pb.HistoryRequest, pb.Error) {
-	if inspected, code := inspect(wrapped); code != pb.Error_ERROR_NONE {
+	if inspected, code := Inspect(wrapped); code != pb.Error_ERROR_NONE {
 		return nil, code
 	} else if !inspected.ReadOnly {
 		return nil, pb.Error_ERROR_MALFORMED // unread, since it may decode to far more than its size

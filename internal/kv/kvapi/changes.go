@@ -36,21 +36,39 @@ const maxDecodedBytes = 32 << 20
 
 var errDamagedChanges = errors.New("changes are damaged")
 
-// DecodeChanges checks and decodes what an entry has changed, whose bytes the result shares.
-func DecodeChanges(data []byte) (Changes, error) {
+// AppendFooter completes the encoding of some changes. It ignores the Events.
+func (c Changes) AppendFooter(body []byte) []byte {
+	for _, number := range [...]uint64{c.Epoch, c.First, c.Last} {
+		body = binary.BigEndian.AppendUint64(body, number)
+	}
+	sum := checksum.Of(body)
+	return append(body, sum[:]...)
+}
+
+// OpenChanges checks what an entry has changed, and leaves its events encoded.
+func OpenChanges(data []byte) (_ Changes, body []byte, _ error) {
 	if len(data) < ChangesFooter {
-		return Changes{}, errDamagedChanges
+		return Changes{}, nil, errDamagedChanges
 	}
 	footer := data[len(data)-ChangesFooter:]
 	if checksum.Of(data[:len(data)-len(checksum.Hash{})]) != checksum.Hash(footer[24:]) {
-		return Changes{}, errDamagedChanges
+		return Changes{}, nil, errDamagedChanges
 	}
 	changes := Changes{
 		Epoch: binary.BigEndian.Uint64(footer),
 		First: binary.BigEndian.Uint64(footer[8:]),
 		Last:  binary.BigEndian.Uint64(footer[16:]),
 	}
-	for in := (Reader{Rest: data[:len(data)-ChangesFooter]}); in.More(); {
+	return changes, data[:len(data)-ChangesFooter], nil
+}
+
+// DecodeChanges checks and decodes what an entry has changed, whose bytes the result shares.
+func DecodeChanges(data []byte) (Changes, error) {
+	changes, body, err := OpenChanges(data)
+	if err != nil {
+		return Changes{}, err
+	}
+	for in := (Reader{Rest: body}); in.More(); {
 		c := ReadChange(&in)
 		if in.Broken {
 			return Changes{}, errDamagedChanges

@@ -1,0 +1,10 @@
+package keelhaulv1
+
+import "github.com/keelhaul/keelhaul/internal/base/checksum"
+
+// CheckFor returns the check of an outcome that has no response. A gateway sends a refused write
+// again, so a refusal must not be taken for another request's, or be made of another fate.
+func (x *Outcome) CheckFor(wrappedRequest []byte) uint64 {
+	_, sum := split(wrappedRequest)
+	return checksum.OfNumbers(x.Id, uint64(x.Fate), checksum.OfBytes(sum[:]))
+}

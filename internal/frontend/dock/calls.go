@@ -1,0 +1,229 @@
+package dock
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/batcher"
+	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
+)
+
+const (
+	// maxCalls is more than a gateway's own batcher admits.
+	maxCalls = 1 << 15
+	// A link is not read while maxOutboxBytes of outcomes wait to be sent.
+	maxOutboxBytes = 32 << 20
+	// callBytes is about what a call or an outcome takes, apart from what is wrapped in it.
+	callBytes = 256
+	// A message of outcomes is cut at about this size.
+	messageBytes = 256 << 10
+	// smallReplyBytes is more than a status takes.
+	smallReplyBytes = 256
+)
+
+var (
+	errTooMany = fmt.Errorf("%w: too much in flight", backend.ErrRefused)
+	errUnread  = fmt.Errorf("%w: too many replies are waiting to be read", backend.ErrUnknown)
+)
+
+// calls are a link's requests, and the outcomes that it has yet to send. The backend's goroutines share them.
+type calls struct {
+	link *link
+
+	mutex    sync.Mutex
+	inFlight map[uint64]*call
+	outbox   []ended
+	bytes    int
+	// seal came with the latest reply to a client, and sealSent is the last that was sent.
+	seal, sealSent []byte
+	closed         bool
+}
+
+// A call is one request in the backend's hands.
+type call struct {
+	calls   *calls
+	id      uint64
+	wrapped []byte
+	client  backend.Client
+	// By the link's clock, a write must start before stale.
+	echo, stale time.Duration
+	withdrawn   atomic.Bool
+}
+
+// ended is a call with its reply, or the lack of one.
+type ended struct {
+	*call
+	reply []byte
+	err   error
+}
+
+func (e ended) size() int { return callBytes + len(e.reply) }
+
+// Presence implements [backend.Sender]. The gateway calls a write's outcome unknown once it is stale, and its client may then
+// write again by another path. So no write starts later than that, however long a network or a pause has held it.
+func (c *call) Presence() backend.Presence {
+	presence := c.calls.link.call.Presence() // first, since the news of a withdrawal comes that way
+	if c.late() || c.withdrawn.Load() {
+		return backend.Gone
+	}
+	return presence
+}
+
+func (c *call) late() bool {
+	now := c.calls.link.clock(time.Now())
+	return now >= c.stale || now < c.echo
+}
+
+func (s *calls) start(envelope *pb.Envelope, echo uint64) {
+	owner := kvapi.Owner(envelope.Owner)
+	c := &call{calls: s, id: envelope.Id, wrapped: envelope.Wrapped, client: backend.Client{Name: envelope.Name}, echo: time.Duration(echo) * time.Millisecond}
+	c.stale = c.echo + min(time.Duration(envelope.Life)*time.Millisecond, batcher.ReplyTimeout)
+	if address, ok := netip.AddrFromSlice(envelope.Source); ok {
+		c.client.Source = netip.PrefixFrom(address, min(address.BitLen(), 64))
+	}
+	request, code := classify(envelope, owner)
+	switch {
+	case !s.admit(c):
+		c.finish(backend.Reply{}, errTooMany)
+	case code != pb.Error_ERROR_NONE:
+		c.finish(backend.Reply{Wrapped: pb.WrapResponse(&pb.Response{Error: code}, c.wrapped)}, nil)
+	default:
+		request.Wrapped, request.Owner, request.Client, request.Proof = c.wrapped, owner, &c.client, envelope.Proof
+		request.Waited = max(batcher.ReplyTimeout-time.Duration(envelope.Left)*time.Millisecond, 0)
+		if !request.ReadOnly {
+			request.Sender = c
+		}
+		s.link.call.Caller().Submit(s.link.dock.config.Backend, request, c.finish)
+	}
+}
+
+// classify does not take the gateway's word for a request's class.
+func classify(envelope *pb.Envelope, owner kvapi.Owner) (backend.Request, pb.Error) {
+	if envelope.Name == "" && owner == 0 {
+		if request, ok := nativeapi.InspectRevocations(envelope.Wrapped); ok {
+			return request, pb.Error_ERROR_NONE
+		}
+	}
+	_, wrapped := kvapi.Author(owner).SplitWritable(envelope.Wrapped)
+	return nativeapi.Inspect(wrapped)
+}
+
+// admit charges for a call, even if there is no room to run it.
+func (s *calls) admit(c *call) (room bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.inFlight == nil {
+		s.inFlight = map[uint64]*call{}
+	}
+	s.link.call.Hold(callBytes + len(c.wrapped))
+	if room = len(s.inFlight) < maxCalls && s.inFlight[c.id] == nil; room {
+		s.inFlight[c.id] = c
+	}
+	return room
+}
+
+func (s *calls) withdraw(ids []uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, id := range ids {
+		if c := s.inFlight[id]; c != nil {
+			c.withdrawn.Store(true)
+		}
+	}
+}
+
+func (c *call) finish(reply backend.Reply, err error) {
+	s := c.calls
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.closed {
+		return
+	}
+	if s.inFlight[c.id] == c {
+		delete(s.inFlight, c.id)
+	}
+	if !s.link.call.Caller().HasRoom(len(reply.Wrapped)) {
+		reply, err = backend.Reply{}, errUnread
+	}
+	if reply.Seal != nil && c.client.Name != "" { // the gateway itself keeps no seal
+		s.seal = reply.Seal
+	}
+	e := ended{c, reply.Wrapped, err}
+	s.outbox, s.bytes = append(s.outbox, e), s.bytes+e.size()
+	s.link.call.Hold(len(e.reply))
+	s.link.call.Wake()
+}
+
+func (s *calls) backedUp() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.outbox) > 0 && s.bytes >= maxOutboxBytes
+}
+
+// take moves some outcomes into a message.
+func (s *calls) take(out *pb.Downward) {
+	s.mutex.Lock()
+	count, size := 0, 0
+	for ; count < len(s.outbox) && size < messageBytes; count++ {
+		size += s.outbox[count].size()
+	}
+	taken := s.outbox[:count]
+	if s.outbox, s.bytes = s.outbox[count:], s.bytes-size; len(s.outbox) == 0 {
+		s.outbox, s.bytes = nil, 0
+	}
+	if count > 0 && string(s.seal) != string(s.sealSent) {
+		out.Seal, s.sealSent = s.seal, s.seal
+	}
+	s.mutex.Unlock()
+	for _, e := range taken {
+		out.Outcomes, size = append(out.Outcomes, s.outcomeOf(e)), size+len(e.wrapped)
+	}
+	clear(taken)
+	s.link.call.Hold(-size)
+}
+
+func (s *calls) outcomeOf(e ended) *pb.Outcome {
+	if e.err == nil {
+		if e.client.Name == "" && len(e.reply) <= smallReplyBytes {
+			if response, _ := pb.UnwrapResponse(e.reply, e.wrapped); response.GetStatus() != nil {
+				s.link.feed.awaited = response.GetHeader().GetIndex()
+			}
+		}
+		return &pb.Outcome{Id: e.id, Wrapped: e.reply}
+	}
+	outcome := &pb.Outcome{Id: e.id, Fate: s.fateOf(e), Reason: e.err.Error()}
+	outcome.Check = outcome.CheckFor(e.wrapped)
+	return outcome
+}
+
+// fateOf has the gateway try again only if the refusal came of trouble here. An overload must reach the clients.
+func (s *calls) fateOf(e ended) pb.Fate {
+	switch config := &s.link.dock.config; {
+	case !errors.Is(e.err, backend.ErrRefused):
+		return pb.Fate_FATE_UNKNOWN
+	case errors.Is(e.err, backend.ErrCold):
+		return pb.Fate_FATE_COLD
+	case errors.Is(e.err, backend.ErrOverloaded):
+		return pb.Fate_FATE_OVERLOADED
+	case errors.Is(e.err, batcher.ErrNotTaken) || e.stale > e.echo && e.late() || config.Weary() || s.link.trouble() != nil:
+		return pb.Fate_FATE_AGAIN
+	}
+	return pb.Fate_FATE_REFUSED
+}
+
+// close must come before the call is finished, which releases all that is held.
+func (s *calls) close() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, c := range s.inFlight {
+		c.withdrawn.Store(true)
+	}
+	s.closed, s.inFlight, s.outbox = true, nil, nil
+}

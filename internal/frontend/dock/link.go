@@ -1,0 +1,197 @@
+package dock
+
+import (
+	"errors"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi"
+	"github.com/keelhaul/keelhaul/internal/frontend/rpc"
+)
+
+const (
+	// A link says something at least once in each beatInterval. It looks at the replica's standing twice as often.
+	beatInterval, lookInterval = 100 * time.Millisecond, 50 * time.Millisecond
+	// standingInterval is how often it repeats a standing, which mends the gateway's copy.
+	standingInterval = 5 * time.Second
+	// A gateway speaks every second on the link that it uses. Any link ends after longestSilence.
+	longestSilence = 15 * time.Second
+)
+
+var errSilent = status.Error(codes.Unavailable, "the gateway has been silent")
+
+// A link is the handler of one call of Link.
+//
+// Invariant: none is needed beyond those of its parts.
+// Restored: a gateway leaves a link that falls silent, and a new one inherits nothing.
+type link struct {
+	dock *Dock
+	call *rpc.Call
+	// The link's clock, which the beats show, counts from opened.
+	opened time.Time
+	alarm  *time.Timer
+	// failure ends the link at its next step.
+	failure error
+
+	// heard is the gateway's clock in the message that came at heardAt.
+	heard            uint64
+	heardAt, spokeAt time.Time
+	// told is the standing that was sent at toldAt, without its time and members.
+	told             *pb.Standing
+	toldAt, lookedAt time.Time
+
+	calls calls
+	feed  feed
+}
+
+func newLink(d *Dock, call *rpc.Call) *link {
+	l := &link{dock: d, call: call, opened: time.Now(), heardAt: time.Now(), alarm: time.AfterFunc(lookInterval, call.Wake)}
+	if l.calls.link = l; !call.Caller().IsGateway() {
+		l.failure = errNoGateway
+	}
+	return l
+}
+
+// clock is never zero, so a message without an echo has a stale one.
+func (l *link) clock(now time.Time) time.Duration { return now.Sub(l.opened) + time.Minute }
+
+// Receive implements [rpc.Handler].
+func (l *link) Receive(m rpc.Message) bool {
+	if l.failure != nil || l.calls.backedUp() {
+		return false
+	}
+	m = m.Keep()
+	var in pb.Upward
+	if err := nativeapi.DecodeList(m.Bytes, &in); err != nil {
+		l.failure = rpc.Undecodable(err)
+		return true
+	}
+	l.heard, l.heardAt = in.Sent, time.Now()
+	if in.Marks != nil {
+		if l.failure = l.mark(in.Marks); l.failure != nil {
+			return true
+		}
+	}
+	if len(in.Seals) > 0 && l.call.Caller().Err() == nil {
+		for _, seal := range nativeapi.Plausible(in.Seals) {
+			l.dock.config.Backend.Present(seal)
+		}
+	}
+	l.calls.withdraw(in.Withdrawn)
+	for _, envelope := range in.Envelopes {
+		l.calls.start(envelope, in.Echo)
+	}
+	return true
+}
+
+func (l *link) mark(marks *pb.Marks) error {
+	if l.feed.sieve == nil {
+		if err := l.dock.attach(l); err != nil {
+			return err
+		}
+		l.call.Caller().Occupy(sieveBytes)
+	}
+	return l.feed.mark(marks)
+}
+
+// Step implements [rpc.Handler].
+func (l *link) Step() {
+	now := time.Now()
+	for !l.call.Backlogged() && l.objection(now) == nil && l.speak(now) {
+	}
+	if err := l.objection(now); err != nil {
+		l.close(err)
+	} else {
+		l.alarm.Reset(min(lookInterval, max(beatInterval-now.Sub(l.spokeAt), lookInterval/10)))
+	}
+}
+
+func (l *link) objection(now time.Time) error {
+	switch err := l.call.Caller().Ended(); {
+	case errors.Is(err, access.ErrRevoked):
+		return status.Error(codes.Unauthenticated, "the gateway's certificate has been revoked")
+	case err != nil:
+		return status.Error(codes.Unavailable, err.Error())
+	case l.failure != nil:
+		return l.failure
+	case l.call.Closed() || l.call.Ended() != nil || now.Sub(l.heardAt).Abs() > longestSilence:
+		return errSilent
+	}
+	return nil
+}
+
+// speak sends a message if one is due, and reports whether it did.
+func (l *link) speak(now time.Time) bool {
+	out := &pb.Downward{Standing: l.news(now)}
+	l.calls.take(out)
+	urgent, err := l.feed.sift(l.call.Caller())
+	if l.failure = err; err != nil {
+		return false
+	}
+	if !urgent && out.Standing == nil && len(out.Outcomes) == 0 && now.Sub(l.spokeAt).Abs() < beatInterval {
+		return false
+	}
+	l.feed.take(out, l.dock.config.Backend)
+	out.Beat, out.Heard, out.Held = uint64(l.clock(now).Milliseconds()), l.heard, uint32(now.Sub(l.heardAt).Milliseconds())
+	l.spokeAt = now
+	l.call.Send(out, nil)
+	return true
+}
+
+// news returns the replica's standing if the gateway should hear it.
+func (l *link) news(now time.Time) *pb.Standing {
+	if now.Sub(l.lookedAt).Abs() < lookInterval {
+		return nil
+	}
+	config := &l.dock.config
+	manifest, group, name := config.Backend.Manifest(), config.Backend.Group(), config.Native.Group()
+	s := &pb.Standing{
+		Group: name, Check: pb.GroupCheck(config.Native.Group()), Seat: int32(group.Self), Leader: int32(group.Leader),
+		Weary: config.Weary(), Gateways: uint32(len(l.dock.Gateways())), Manifest: uint32(manifest),
+	}
+	if err := l.trouble(); err != nil {
+		s.Trouble = err.Error()
+	}
+	before := l.told
+	if l.lookedAt = now; before != nil && sameStanding(before, s) && now.Sub(l.toldAt).Abs() < standingInterval {
+		return nil
+	}
+	if s.Time = config.Now().UnixMilli(); before == nil || before.Manifest != s.Manifest {
+		s.Members = addresses(group)
+	}
+	l.told, l.toldAt = s, now
+	return s
+}
+
+func (l *link) trouble() error {
+	if err := l.dock.config.Backend.Ready(); err != nil {
+		return err
+	}
+	return l.call.Caller().Err()
+}
+
+func sameStanding(a, b *pb.Standing) bool {
+	return a.Leader == b.Leader && a.Trouble == b.Trouble && a.Weary == b.Weary && a.Gateways == b.Gateways && a.Manifest == b.Manifest
+}
+
+func addresses(group backend.Group) (urls []string) {
+	for _, member := range group.Members {
+		urls = append(urls, member.ClientURL)
+	}
+	return urls
+}
+
+func (l *link) close(err error) {
+	l.alarm.Stop()
+	l.dock.detach(l)
+	l.calls.close()
+	if l.feed.sieve != nil {
+		l.call.Caller().Occupy(-sieveBytes)
+	}
+	l.call.Finish(err)
+}

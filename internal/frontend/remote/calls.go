@@ -1,0 +1,281 @@
+package remote
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/batcher"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
+)
+
+// The rules that keep a write from being applied twice, or late:
+//
+//  1. It is sent again only after a refusal. Reads and renewals may be sent again at any time.
+//  2. It is sent only while its client waits, and is withdrawn if that client leaves.
+//  3. It echoes a beat, and the replica starts it only for a short life after that beat. Then it is stale.
+//  4. Its outcome is called unknown only once it is stale, or by the replica.
+//  5. No write takes a new link while one on an old link has no outcome, and is not stale.
+
+const (
+	// A message is cut at about messageBytes. A link takes no more while it has that much to send.
+	messageBytes, envelopeBytes = 256 << 10, 32
+	// A call is settled so long before the batcher would fail it, since that cannot tell whether it was sent.
+	dueMargin = 3 * tick
+	// leastLeft, and a round trip, is the least time that is worth sending a request for.
+	leastLeft = 100 * time.Millisecond
+	// A write's client is looked at again once it has been under way for so long.
+	recheckAfter = 100 * time.Millisecond
+	// drift is more than two clocks differ by in a write's life.
+	drift = 10 * time.Millisecond
+	// A call that was refused waits for a tick, and then twice as long each time, up to longestRetry.
+	longestRetry = 400 * time.Millisecond
+	// idStep is a prime, so that no flipped bit makes one id of another.
+	idStep = 251
+)
+
+var (
+	errGivenUp  = fmt.Errorf("%w: its client may have given it up", backend.ErrRefused)
+	errLinkLost = fmt.Errorf("%w: the replica that had it has not answered", backend.ErrUnknown)
+	errGarbled  = fmt.Errorf("%w: its outcome was damaged on its way", backend.ErrUnknown)
+)
+
+// A call is a request that has left the batcher, and has not been settled. It is unsent, or on one link.
+//
+// Invariant: it is settled once, by due.
+// Restored: the batcher fails whatever is overdue, and a call whose time is not plausible is taken to be.
+type call struct {
+	backend.Request
+	ticket batcher.Ticket
+	index  int
+	due    time.Time
+	// id, sent and stale are of the latest time that it was sent.
+	id          uint64
+	sent, stale time.Time
+	withdrawn   bool
+	// It was refused, and waits for pause after refused.
+	refused time.Time
+	pause   time.Duration
+}
+
+// once reports whether it matters when and how often the call is run.
+func (c *call) once() bool { return !c.ReadOnly && !c.Renewal }
+
+// repeatable goes by the request's own bytes too, so that no flipped flag can repeat a write.
+func (c *call) repeatable() bool {
+	if c.once() {
+		return false
+	}
+	request, err := pb.UnwrapRequest(c.Wrapped)
+	return err == nil && (kvapi.ReadOnly(request) || request.GetLeaseRenew() != nil)
+}
+
+func (c *call) left(now time.Time) time.Duration {
+	if left := c.due.Sub(now); left <= batcher.ReplyTimeout {
+		return left
+	}
+	return 0
+}
+
+func (c *call) presence() backend.Presence {
+	if c.Sender == nil {
+		return backend.Waiting
+	}
+	return c.Sender.Presence()
+}
+
+// Takes implements [batcher.Outlet]. While no link is usable the calls wait here, since only
+// here is it known that they have not been sent. Behind a busy link the batcher keeps them in order.
+func (c *carrier) Takes(bool) bool { return !c.usable() || c.current.wire.backlog() < messageBytes }
+
+// TakesLarge implements [batcher.Outlet].
+func (c *carrier) TakesLarge() bool {
+	return c.usable() && c.current.wire.backlog() < messageBytes/16
+}
+
+// Send implements [batcher.Outlet].
+func (c *carrier) Send(batch batcher.Batch) (batcher.Ticket, int) {
+	c.tickets += idStep
+	now, calls := time.Now(), make([]call, batch.Len())
+	for i := range calls {
+		request, due := batch.Envelope(i, now)
+		calls[i] = call{Request: request, ticket: batcher.Ticket(c.tickets), index: i, due: due.Add(-dueMargin)}
+		c.unsent = append(c.unsent, &calls[i])
+	}
+	return batcher.Ticket(c.tickets), batch.MaxBytes
+}
+
+func (c *carrier) fail(call *call, err error) {
+	c.world.Settle(call.ticket, call.index, backend.Reply{}, err)
+}
+
+// dispatch sends the calls that may leave. The marks go first, since their watches' barriers may be among those.
+func (c *carrier) dispatch(now time.Time) {
+	l := c.current
+	if l == nil || l.wire.full() {
+		return
+	}
+	out, size := &pb.Upward{Marks: c.marks.news(), Seals: c.seals}, 0
+	c.seals = nil
+	if c.usable() && len(c.unsent) > 0 {
+		fenced := c.fenced(now)
+		c.unsent = slices.DeleteFunc(c.unsent, func(call *call) bool {
+			if size >= messageBytes {
+				l.send(out, now)
+				out, size = new(pb.Upward), 0
+			}
+			switch presence := l.mayTake(call, fenced, now); {
+			case presence == backend.Gone:
+				c.fail(call, errGivenUp)
+			case presence != backend.Waiting || size == 0 && l.wire.full():
+				return false
+			default:
+				c.ids += idStep
+				out.Envelopes, size = append(out.Envelopes, l.take(call, c.ids, now)), size+envelopeBytes+len(call.Wrapped)
+			}
+			return true
+		})
+	}
+	if size > 0 || out.Marks != nil || len(out.Seals) > 0 || l.clock(now)-l.spoke >= uint64(wordInterval.Milliseconds()) && !l.wire.full() {
+		l.send(out, now)
+	}
+}
+
+// fenced reports whether a link that was left has a write that may yet start.
+func (c *carrier) fenced(now time.Time) bool {
+	for _, l := range c.links {
+		if l == c.current {
+			continue
+		}
+		for _, call := range l.calls {
+			if now.Before(call.stale) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// mayTake says whether a call is sent, refused, or stays. The beat that it will echo has come before this look at its client.
+func (l *link) mayTake(call *call, fenced bool, now time.Time) backend.Presence {
+	switch {
+	case now.Sub(call.refused).Abs() < min(call.pause, longestRetry), call.left(now) < l.roundTrip+leastLeft:
+		return backend.Unheard
+	case call.ReadOnly:
+		return backend.Waiting
+	case fenced && call.once(), now.Sub(l.beatAt) > l.patience()/2:
+		return backend.Unheard
+	}
+	return call.presence()
+}
+
+func (l *link) take(call *call, id uint64, now time.Time) *pb.Envelope {
+	envelope := &pb.Envelope{Id: id, Wrapped: call.Wrapped, Owner: uint64(call.Owner), Proof: call.Proof, Left: uint32((call.left(now) - l.roundTrip).Milliseconds())}
+	call.id, call.sent, call.withdrawn, l.calls[id] = id, now, false, call
+	if !call.ReadOnly {
+		life := min(l.patience(), call.due.Sub(l.beatAt)-drift)
+		envelope.Life, call.stale = uint32(life.Milliseconds()), l.beatAt.Add(life+drift)
+	}
+	if client := call.Client; client != nil {
+		if envelope.Name = client.Name; call.once() {
+			envelope.Source = client.Source.Addr().AsSlice()
+		}
+	}
+	return envelope
+}
+
+// conclude takes the outcome of a call.
+func (c *carrier) conclude(l *link, outcome *pb.Outcome, now time.Time) {
+	call := l.calls[outcome.Id]
+	if call == nil {
+		return
+	}
+	if outcome.Fate != pb.Fate_FATE_ANSWERED && outcome.Check != outcome.CheckFor(call.Wrapped) {
+		c.drop(l, errGarbled, now)
+		return
+	}
+	switch delete(l.calls, outcome.Id); {
+	case outcome.Fate == pb.Fate_FATE_ANSWERED:
+		c.world.Settle(call.ticket, call.index, backend.Reply{Wrapped: outcome.Wrapped, Seal: l.seal}, nil)
+	case outcome.Fate == pb.Fate_FATE_AGAIN, outcome.Fate == pb.Fate_FATE_UNKNOWN && call.repeatable():
+		call.refused, call.pause = now, min(max(2*call.pause, tick), longestRetry)
+		c.unsent = append(c.unsent, call)
+	default:
+		c.fail(call, relayed{errorOf(outcome.Fate), outcome.Reason})
+	}
+}
+
+func errorOf(fate pb.Fate) error {
+	switch fate {
+	case pb.Fate_FATE_REFUSED:
+		return backend.ErrRefused
+	case pb.Fate_FATE_OVERLOADED:
+		return backend.ErrOverloaded
+	case pb.Fate_FATE_COLD:
+		return backend.ErrCold
+	}
+	return backend.ErrUnknown
+}
+
+// relayed is one of the backend's errors, in a replica's words.
+type relayed struct {
+	kind error
+	text string
+}
+
+func (e relayed) Error() string { return e.text }
+func (e relayed) Unwrap() error { return e.kind }
+
+// takeBack has the reads and renewals of a link that is left sent again. Its writes stay.
+func (c *carrier) takeBack(l *link) {
+	var again []*call
+	for _, call := range slices.SortedFunc(maps.Values(l.calls), func(a, b *call) int { return cmp.Compare(a.id, b.id) }) {
+		if call.repeatable() {
+			delete(l.calls, call.id)
+			again = append(again, call)
+		}
+	}
+	c.unsent = append(again, c.unsent...)
+}
+
+// reviewCalls ends the calls that can wait no longer, and withdraws the writes that nobody waits for.
+func (c *carrier) reviewCalls(now time.Time) {
+	c.unsent = slices.DeleteFunc(c.unsent, func(call *call) bool {
+		late := call.left(now) <= leastLeft
+		if late {
+			c.fail(call, call.unserved())
+		}
+		return late
+	})
+	for _, l := range c.links {
+		var withdrawn []uint64
+		lost := l != c.current && l.grade() == dead
+		for id, call := range l.calls {
+			switch {
+			case call.left(now) <= 0 && call.ReadOnly:
+				delete(l.calls, id)
+				c.fail(call, batcher.ErrNotTaken)
+			case call.left(now) <= 0, lost && !now.Before(call.stale):
+				delete(l.calls, id)
+				c.fail(call, errLinkLost)
+			case call.once() && !call.withdrawn && now.Sub(call.sent) >= recheckAfter && !l.ended && !l.wire.full() && call.presence() == backend.Gone:
+				call.withdrawn, withdrawn = true, append(withdrawn, id)
+			}
+		}
+		if withdrawn != nil {
+			l.send(&pb.Upward{Withdrawn: withdrawn}, now)
+		}
+	}
+}
+
+// unserved is the error of a call that is on no link. An earlier try of a renewal may have been applied.
+func (c *call) unserved() error {
+	if c.Renewal && !c.sent.IsZero() {
+		return batcher.ErrUnanswered
+	}
+	return batcher.ErrNotTaken
+}

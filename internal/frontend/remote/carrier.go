@@ -1,0 +1,125 @@
+package remote
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/corrupt"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/batcher"
+)
+
+// world is all that a carrier acts on. No method may block.
+type world interface {
+	// connect returns a wire whose events name the link.
+	connect(*link) wire
+	Settle(_ batcher.Ticket, i int, _ backend.Reply, _ error)
+	tell(changes [][]byte, sealed *pb.SealedIndex)
+}
+
+// A carrier takes a gateway's requests to its group. It is given its events and the time.
+type carrier struct {
+	world world
+	marks *marks
+	log   *slog.Logger
+
+	// current is nil, or the one of the links that is in use.
+	links   []*link
+	current *link
+	chooser
+
+	// unsent has the calls that are on no link, in order. tickets and ids are the last that were given.
+	unsent       []*call
+	tickets, ids uint64
+	// seals go with the next message.
+	seals [][]byte
+	// outage is how long requests have been held back.
+	outage time.Duration
+}
+
+func newCarrier(w world, m *marks, config Config) *carrier {
+	return &carrier{world: w, marks: m, log: config.Log, chooser: chooser{endpoints: config.Endpoints, failures: map[string]failure{}}}
+}
+
+func (c *carrier) handle(e event, now time.Time) {
+	l := e.link
+	if l.ended {
+		return
+	} else if e.err != nil {
+		c.drop(l, e.err, now)
+		return
+	}
+	l.hear(e.message, now)
+	if err := c.vet(l); err != nil {
+		c.drop(l, err, now)
+		return
+	}
+	// A link that has been left gets no marks, so its changes may lack keys that are watched.
+	if l == c.current {
+		c.world.tell(e.message.Changes, e.message.Sealed)
+	}
+	for _, outcome := range e.message.Outcomes {
+		c.conclude(l, outcome, now)
+	}
+}
+
+var (
+	errSilent   = errors.New("it does not answer")
+	errStarting = errors.New("starting: it has not yet reached a replica")
+)
+
+func (c *carrier) tick(now time.Time) error {
+	for _, l := range c.links {
+		if l.tick(); !l.ended && l.hopeless() {
+			c.drop(l, errSilent, now)
+		}
+	}
+	c.choose(now)
+	c.reviewCalls(now)
+	c.links = slices.DeleteFunc(c.links, func(l *link) bool {
+		if l.chosen && l != c.current && len(l.calls) == 0 {
+			l.end()
+		}
+		return l.ended && len(l.calls) == 0
+	})
+	if c.outage = max(c.outage, 0) + tick; c.usable() {
+		c.outage = 0
+	}
+	if c.group != "" && pb.GroupCheck(c.group) != c.groupCheck {
+		return corrupt.MemoryError("the group's name has changed")
+	}
+	return c.marks.review(now)
+}
+
+func (c *carrier) usable() bool { return c.current.grade() >= weary }
+
+// present keeps the latest few seals for the next message.
+func (c *carrier) present(seal []byte) {
+	const kept = 2
+	c.seals = append(c.seals[max(len(c.seals)-kept+1, 0):], seal)
+}
+
+func (c *carrier) view() *View {
+	view := &View{Group: c.groupID(), Leader: -1, Moves: c.moves, Trouble: c.trouble(), Outage: c.outage, groupTime: c.groupTime, timeAt: c.timeAt}
+	if l := c.current; l != nil {
+		view.Replica, view.Seat, view.RoundTrip, view.judge = l.address, int(l.standing.Seat), l.roundTrip, l.wire.judge()
+		if view.Trouble == nil {
+			view.Leader = int(l.standing.Leader)
+		}
+	}
+	return view
+}
+
+func (c *carrier) trouble() error {
+	switch c.current.grade() {
+	case dead:
+		return c.unreachable()
+	case troubled:
+		return fmt.Errorf("no replica within reach can serve; %s says: %s", c.current.address, c.current.standing.Trouble)
+	}
+	return nil
+}

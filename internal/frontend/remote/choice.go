@@ -1,0 +1,235 @@
+package remote
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
+
+// A gateway whose replica is not good links to all that it knows, and listens until one is better. So dead
+// replicas cost it no time, however many they are. Otherwise it looks at one other now and then, and moves
+// if that has fewer gateways by two.
+
+const (
+	// grace lets a short election pass before the search begins.
+	grace = 200 * time.Millisecond
+	// A candidate is not chosen until the others have had hearing to answer too, or at the start joining.
+	hearing, joining = 50 * time.Millisecond, time.Second
+	// An endpoint that has failed is tried again after firstPause, and then ever later, up to longestPause.
+	firstPause, longestPause = 100 * time.Millisecond, time.Second
+	// scoutInterval is the mean time between two looks at another replica.
+	scoutInterval = 10 * time.Second
+	// logInterval is how often the failure of one endpoint is logged.
+	logInterval = time.Minute
+)
+
+// chooser is the part of a carrier that decides on its links.
+//
+// Invariant: none is needed.
+// Restored: no wait is longer than its constant, and each move learns the members anew.
+type chooser struct {
+	// endpoints are those that were given, and learnt the members' that were not.
+	endpoints, learnt []string
+	failures          map[string]failure
+	// group is empty until the gateway has joined one.
+	group, groupCheck string
+	groupTime, timeAt time.Time
+	// unwell is how long the current link has not been good, and scoutIn the time until the next look around.
+	unwell, scoutIn time.Duration
+	moves           uint64
+}
+
+// A failure is an endpoint's latest. It is tried again after pause.
+type failure struct {
+	err        error
+	at, logged time.Time
+	pause      time.Duration
+}
+
+func (c *chooser) groupID() uint64 {
+	id, _ := strconv.ParseUint(c.group, 16, 64) // zero until it has joined
+	return id
+}
+
+// vet refuses a replica of another group.
+func (c *carrier) vet(l *link) error {
+	switch s := l.standing; {
+	case s == nil || s.Check != pb.GroupCheck(s.Group):
+		return errors.New("the group's name was damaged on its way")
+	case c.group != "" && s.Group != c.group:
+		return fmt.Errorf("it is of the group %s, and this gateway serves %s", s.Group, c.group)
+	}
+	return nil
+}
+
+// drop ends a link that has failed.
+func (c *carrier) drop(l *link, err error, now time.Time) {
+	if l.end(); l == c.current {
+		c.leave()
+	}
+	f := c.failures[l.address]
+	if now.Sub(f.at).Abs() > firstWord+2*longestPause {
+		f.pause = 0
+	}
+	if f.err, f.at, f.pause = err, now, min(max(2*f.pause, firstPause), longestPause); now.Sub(f.logged).Abs() > logInterval {
+		f.logged = now
+		c.log.Warn("cannot use a replica", "address", l.address, "why", err)
+	}
+	c.failures[l.address] = f
+}
+
+func (c *carrier) leave() {
+	if l := c.current; l != nil {
+		c.current = nil
+		c.takeBack(l)
+	}
+}
+
+func (c *carrier) candidates() []*link {
+	return slices.DeleteFunc(slices.Clone(c.links), func(l *link) bool { return l.chosen || l.ended })
+}
+
+func (c *carrier) choose(now time.Time) {
+	own := c.current.grade()
+	if c.unwell = max(c.unwell, 0) + tick; own == good {
+		c.unwell = 0
+	}
+	searching := own == dead || c.unwell > grace
+	if best := c.best(now); best != nil && (searching && best.grade() > own || best.grade() == good && own == good && best.standing.Gateways+2 <= c.current.standing.Gateways) {
+		c.move(best)
+	} else if searching {
+		c.search(now)
+	} else if own == good {
+		c.scout(now)
+	}
+	if l := c.current; l != nil {
+		if c.learn(l); l.standing.Trouble == "" { // a replica that is cut off has only its own clock
+			c.groupTime, c.timeAt = time.UnixMilli(l.standing.Time), l.standingAt
+		}
+	}
+}
+
+// best returns nil until the candidates have had time to answer.
+func (c *carrier) best(now time.Time) *link {
+	all := c.candidates()
+	heard, wait := slices.DeleteFunc(slices.Clone(all), func(l *link) bool { return l.grade() == dead }), hearing
+	if c.group == "" {
+		wait = joining
+	}
+	if len(heard) == 0 || len(heard) < len(all) && !slices.ContainsFunc(heard, func(l *link) bool { return now.Sub(l.greeted).Abs() >= wait }) {
+		return nil
+	}
+	if c.group == "" {
+		c.join(heard, now)
+		return nil
+	}
+	load := func(l *link) float64 { return float64(l.standing.Gateways) + l.luck }
+	return slices.MinFunc(heard, func(a, b *link) int { return cmp.Or(cmp.Compare(b.grade(), a.grade()), cmp.Compare(load(a), load(b))) })
+}
+
+// join takes the group of most endpoints. Under TLS there can be only one.
+func (c *carrier) join(heard []*link, now time.Time) {
+	votes := map[string]int{}
+	for _, l := range heard {
+		votes[l.standing.Group]++
+	}
+	most := slices.Max(slices.Collect(maps.Values(votes)))
+	maps.DeleteFunc(votes, func(_ string, count int) bool { return count < most })
+	for _, l := range heard {
+		if len(votes) == 1 && votes[l.standing.Group] > 0 {
+			c.group, c.groupCheck = l.standing.Group, l.standing.Check
+		}
+	}
+	for _, l := range heard {
+		if c.group == "" {
+			c.drop(l, fmt.Errorf("it is of the group %s, and as many endpoints are of another", l.standing.Group), now)
+		} else if err := c.vet(l); err != nil {
+			c.drop(l, err, now)
+		}
+	}
+}
+
+func (c *carrier) move(to *link) {
+	if c.leave(); !c.timeAt.IsZero() {
+		c.moves++
+	}
+	c.current, to.chosen, c.unwell, c.scoutIn = to, true, 0, scoutInterval/2+rand.N(scoutInterval)
+	c.marks.startOver()
+	delete(c.failures, to.address)
+	c.log.Info("using a replica", "address", to.address, "replica", fmt.Sprint("r", to.standing.Seat+1))
+}
+
+// learn takes the members' addresses if they evidently work from here, or if the members have changed.
+// Otherwise the endpoints that were given may be those of proxies or tunnels, which must not be bypassed.
+func (c *chooser) learn(from *link) {
+	var members []string
+	for _, url := range from.members {
+		_, address, _ := strings.Cut(url, "://")
+		members = append(members, address)
+	}
+	given := func(address string) bool { return slices.Contains(c.endpoints, address) }
+	if len(members) > 0 && (from.standing.Manifest > 0 || slices.ContainsFunc(members, given)) {
+		c.learnt = slices.DeleteFunc(members, given)
+	}
+}
+
+// unlinked returns the endpoints that may be tried now.
+func (c *carrier) unlinked(now time.Time) []string {
+	known := slices.Concat(c.endpoints, c.learnt)
+	maps.DeleteFunc(c.failures, func(address string, _ failure) bool { return !slices.Contains(known, address) })
+	return slices.DeleteFunc(known, func(address string) bool {
+		linked := func(l *link) bool { return l.address == address && (l == c.current || !l.chosen && !l.ended) }
+		f := c.failures[address]
+		return slices.ContainsFunc(c.links, linked) || now.Sub(f.at).Abs() < min(f.pause, longestPause)
+	})
+}
+
+func (c *carrier) open(address string, now time.Time) {
+	l := &link{address: address, opened: now, luck: 2 * rand.Float64(), calls: map[uint64]*call{}}
+	l.wire = c.world.connect(l)
+	c.links = append(c.links, l)
+}
+
+func (c *carrier) search(now time.Time) {
+	for _, address := range c.unlinked(now) {
+		c.open(address, now)
+	}
+}
+
+// scout ends the candidates that have been found no better, and in time tries another.
+func (c *carrier) scout(now time.Time) {
+	for _, l := range c.candidates() {
+		if l.standing != nil && now.Sub(l.greeted).Abs() > 2*hearing {
+			l.end()
+		}
+	}
+	if c.scoutIn = min(c.scoutIn, 2*scoutInterval) - tick; c.scoutIn > 0 {
+		return
+	}
+	c.scoutIn = scoutInterval/2 + rand.N(scoutInterval)
+	if others := c.unlinked(now); len(others) > 0 && c.current.standing.Gateways >= 2 {
+		c.open(others[rand.N(len(others))], now)
+	}
+}
+
+// unreachable names each endpoint, and what is wrong with it.
+func (c *carrier) unreachable() error {
+	var reasons []string
+	for _, address := range slices.Concat(c.endpoints, c.learnt) {
+		if f, failed := c.failures[address]; failed {
+			reasons = append(reasons, fmt.Sprintf("%s: %v", address, f.err))
+		}
+	}
+	if len(reasons) == 0 && c.group == "" {
+		return errStarting
+	}
+	return fmt.Errorf("no replica can be reached: %s", cmp.Or(strings.Join(reasons, "; "), "none answers"))
+}

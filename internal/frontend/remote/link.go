@@ -1,0 +1,150 @@
+package remote
+
+import (
+	"time"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
+
+const (
+	// A replica beats every 100 ms. A link is given leastPatience, and two round trips: see patience.
+	leastPatience, longestRoundTrip = 500 * time.Millisecond, time.Second
+	// firstWord is how long a new link has to connect.
+	firstWord = 5 * time.Second
+	// A gateway says something at least once in each wordInterval.
+	wordInterval = time.Second
+)
+
+// A wire carries one link. No method may block.
+type wire interface {
+	// send may be called unless the wire is full.
+	send(*pb.Upward)
+	full() bool
+	// backlog is the bytes that it has yet to send, and received those that have come.
+	backlog() int
+	received() uint64
+	// judge may be called once a message has come.
+	judge() pb.GatewaysClient
+	close()
+}
+
+// An event is a message of a link's, or the error that has ended it.
+type event struct {
+	link    *link
+	message *pb.Downward
+	err     error
+}
+
+// A link leads to one replica. At first it is a candidate, which only listens. It may then be chosen, and
+// later be left. One that has been left stays until its writes have outcomes.
+//
+// Invariant: beat is a reading of the replica's clock from no later than beatAt.
+// Restored: every message replaces both, and the replica refuses an echo from its future.
+type link struct {
+	address string
+	wire    wire
+	opened  time.Time
+	// chosen stays set when the link is left. ended is set once it is closed.
+	chosen, ended bool
+
+	// standing is nil until the first message, which came at greeted. The latest came at standingAt.
+	standing            *pb.Standing
+	greeted, standingAt time.Time
+	members             []string
+	beat                uint64
+	beatAt              time.Time
+	seal                []byte
+	roundTrip           time.Duration
+
+	// spoke is this end's clock in its latest message, and heard that in the latest which has arrived.
+	spoke, heard uint64
+	// Nothing has come for silent, and nothing has been heard for deaf. They count ticks, so
+	// that a pause of this process is not held against the replica.
+	silent, deaf time.Duration
+	received     uint64
+	// luck breaks ties, so that gateways which move at once do not all choose alike.
+	luck float64
+
+	calls map[uint64]*call
+}
+
+// patience is both how long the link may be silent, and how long after a beat a write that echoes it may start.
+// So the writes on a link that is left for its silence are stale already.
+func (l *link) patience() time.Duration {
+	return leastPatience + 2*min(max(l.roundTrip, 0), longestRoundTrip)
+}
+
+func (l *link) clock(now time.Time) uint64 { return uint64(now.Sub(l.opened).Milliseconds()) + 1 }
+
+func (l *link) hear(m *pb.Downward, now time.Time) {
+	if l.beat, l.beatAt, l.silent = m.Beat, now, 0; l.greeted.IsZero() {
+		l.greeted, l.roundTrip = now, now.Sub(l.opened)/2
+	}
+	if m.Heard != l.heard {
+		sample := min(max(time.Duration(l.clock(now)-m.Heard-uint64(m.Held))*time.Millisecond, 0), longestRoundTrip)
+		l.roundTrip = min(max(l.roundTrip, 0), longestRoundTrip)
+		l.heard, l.deaf, l.roundTrip = m.Heard, 0, l.roundTrip+max((sample-l.roundTrip)/2, (sample-l.roundTrip)/8)
+	}
+	if m.Standing != nil {
+		l.standing, l.standingAt = m.Standing, now
+	}
+	if members := m.Standing.GetMembers(); members != nil {
+		l.members = members
+	}
+	if m.Seal != nil {
+		l.seal = m.Seal
+	}
+}
+
+func (l *link) tick() {
+	l.silent, l.deaf = max(l.silent, 0)+tick, max(l.deaf, 0)+tick
+	if received := l.wire.received(); received != l.received && l.standing != nil { // part of a long message
+		l.received, l.silent = received, 0
+	}
+	if l.heard == l.spoke {
+		l.deaf = 0
+	}
+}
+
+func (l *link) send(m *pb.Upward, now time.Time) {
+	l.spoke = l.clock(now)
+	m.Echo, m.Sent = l.beat, l.spoke
+	l.wire.send(m)
+}
+
+// A grade says how well a link would serve.
+type grade int
+
+const (
+	dead grade = iota
+	troubled
+	weary
+	good
+)
+
+func (l *link) grade() grade {
+	switch {
+	case l == nil || l.ended || l.standing == nil || l.silent > l.patience() || l.deaf > 2*l.patience():
+		return dead
+	case l.standing.Trouble != "":
+		return troubled
+	case l.standing.Weary:
+		return weary
+	}
+	return good
+}
+
+// hopeless reports whether a new connection would do better, since TCP waits ever longer to try again.
+func (l *link) hopeless() bool {
+	if l.standing == nil {
+		return l.silent > firstWord
+	}
+	return max(l.silent, l.deaf) > 4*l.patience()
+}
+
+func (l *link) end() {
+	if !l.ended {
+		l.ended = true
+		l.wire.close()
+	}
+}
