@@ -20,6 +20,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/server"
 	"github.com/keelhaul/keelhaul/internal/server/supervisor"
+	"github.com/keelhaul/keelhaul/internal/server/worker"
 )
 
 // memoryFactor is 1 except under the race detector.
@@ -76,7 +77,7 @@ func (f serveFlags) work(ctx context.Context, progress func(uint64)) error {
 	}
 	slog.SetDefault(slog.New(slog.NewTextHandler(supervisor.Stderr(), nil)).With("replica", c.Name))
 	return supervisor.Exclusively(ctx, c.DataDir, c.Listen.All(), func(ctx context.Context) error {
-		heap.UseHugePages(server.UsualHeap)
+		heap.UseHugePages(worker.UsualHeap)
 		err := server.Run(ctx, c, func(needs uint64) { progress(memoryFactor * needs) })
 		if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EADDRINUSE) {
 			return supervisor.Refuse(err)

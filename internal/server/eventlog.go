@@ -15,6 +15,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/server/worker"
 	"github.com/keelhaul/keelhaul/internal/storage/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
@@ -47,7 +48,7 @@ type eventLog struct {
 	events []Event
 	// limits has the rate limit of each kind of event.
 	limits   map[string]rateLimit
-	refusals refusalLimit
+	refusals worker.LogLimit
 	// state is the current state, entered is when it began, and logged is the last state that was
 	// logged, at loggedAt.
 	state, logged     consensus.State

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/config/rights"
+	"github.com/keelhaul/keelhaul/internal/server/worker"
 )
 
 func TestADeviceThatRetriesHidesNoOtherRefusal(t *testing.T) {
@@ -28,7 +29,7 @@ func TestADeviceThatRetriesHidesNoOtherRefusal(t *testing.T) {
 				t.Errorf("%d lines have %q, and not %d", n, words, lines)
 			}
 		}
-		for i := range 2 * refusalsPerPeriod {
+		for i := range 2 * worker.LogsPerPeriod {
 			refuse(fmt.Sprint("noisy-", i%10), rights.ErrNoRole)
 		}
 		refuse("rtu-2", rights.ErrNoRole)
@@ -36,11 +37,11 @@ func TestADeviceThatRetriesHidesNoOtherRefusal(t *testing.T) {
 		logs("name=noisy-", 10)
 		logs("name=rtu-2", 2)
 
-		for i := range 2 * refusalsPerPeriod {
+		for i := range 2 * worker.LogsPerPeriod {
 			refuse(fmt.Sprint("stranger-", i), rights.ErrUntrusted)
 		}
-		logs("\n", refusalsPerPeriod)
-		time.Sleep(refusalPeriod)
+		logs("\n", worker.LogsPerPeriod)
+		time.Sleep(worker.LogPeriod)
 		refuse("rtu-2", rights.ErrExpired)
 		logs("name=rtu-2", 3)
 	})

@@ -4,7 +4,6 @@ import (
 	"context"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/server/worker"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
@@ -24,40 +24,22 @@ import (
 // more. Otherwise many clients or a slow disk would restart every replica at once.
 type allowance struct {
 	// state, chunks and heap are peak values, because memory is not returned to the system at once.
-	state, chunks, heap peak
+	state, chunks, heap worker.Peak
 }
-
-const (
-	// spare is the promised 512 MiB, less what may leak before the supervisor acts.
-	spare = 384 << 20
-	// Larger figures can only come from corruption.
-	maxState, maxHeap = 1 << 40, 8 << 30
-)
 
 // bytes returns the allowance. mapped is the memory that the store has mapped.
 func (a *allowance) bytes(view *consensus.View, mapped uint64) uint64 {
-	state := a.state.raise(view.Size, maxState)
+	state := a.state.Raise(view.Size, worker.MaxState)
 	// A replica that is loading does not know yet how large its state is, so mapped is taken as it
 	// is. A serving replica has at most one old copy of each chunk, for the checkpoint being saved.
 	if view.State == consensus.StateServing {
-		mapped = min(mapped, state*9/4+spare)
+		mapped = min(mapped, state*9/4+worker.Spare)
 	}
-	return max(state*3/2, a.chunks.raise(mapped, maxState)+a.heap.raise(0, maxHeap)) + spare
+	return max(state*3/2, a.chunks.Raise(mapped, worker.MaxState)+a.heap.Raise(0, worker.MaxHeap)) + worker.Spare
 }
 
-// peak is the highest plausible value so far.
-type peak struct{ atomic.Uint64 }
-
-func (p *peak) raise(to, sane uint64) uint64 {
-	was := p.Load()
-	if to > sane {
-		to = 0
-	}
-	if to <= was && was <= sane {
-		return was
-	}
-	p.CompareAndSwap(was, to)
-	return to
+func (s *server) memory() worker.Memory {
+	return worker.Memory{State: s.View().Size, Mapped: merkle.Mapped(), Held: s.access.Held().Passing}
 }
 
 // reserveMemory maps memory for the store ahead of its use. While no state is loaded, it expects the

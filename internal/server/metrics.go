@@ -11,13 +11,16 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/version"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/server/worker"
 	"github.com/keelhaul/keelhaul/internal/transport"
 )
 
 type metrics struct {
 	registry                                      *prometheus.Registry
 	troubles                                      prometheus.Counter
-	events, refused                               *prometheus.CounterVec
+	refused                                       worker.Refusals
+	events                                        *prometheus.CounterVec
 	sent                                          [transport.Forward + 1]prometheus.Counter
 	leaderChanges, resets, repairBytes, evictions atomic.Uint64
 	syncs                                         prometheus.Histogram
@@ -46,7 +49,7 @@ func newMetrics(s *server) *metrics {
 	m.events.WithLabelValues(kindSkew)
 	with.NewGaugeFunc(prometheus.GaugeOpts(counter("clock_skew_seconds", "This replica's clock minus the median of those that it hears.")),
 		func() float64 { return s.View().ClockSkew.Seconds() })
-	m.addCertificates(s)
+	m.refused = worker.CountRefusals(m.registry, func() *access.Controller { return s.access })
 	m.troubles = with.NewCounter(counter("disk_troubles_total", "Errors of the disk."))
 	with.NewGaugeFunc(prometheus.GaugeOpts(counter("client_connections", "Clients' connections.")), func() float64 { return float64(s.access.Held().Connections) })
 	with.NewGaugeFunc(prometheus.GaugeOpts(counter("client_bytes", "The memory that clients are charged for.")), func() float64 {
@@ -87,6 +90,7 @@ func newMetrics(s *server) *metrics {
 			return float64(oneIf(view.State == consensus.StateDoubt && view.Absent.Has(seat)))
 		})
 	}
+	gauge("gateways", "Gateways that use this replica.", func(*consensus.View) uint64 { return uint64(len(s.gateways())) })
 	gauge("epoch", "The epoch applied.", func(v *consensus.View) uint64 { return v.Applied.Epoch })
 	gauge("index", "The index applied.", func(v *consensus.View) uint64 { return v.Applied.Index })
 	gauge("position", "The position of the log applied.", func(v *consensus.View) uint64 { return v.Applied.Position })

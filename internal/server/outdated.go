@@ -13,6 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/format"
 	"github.com/keelhaul/keelhaul/internal/base/version"
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/server/worker"
 )
 
 // reasonToLeaveFiles says why a replica must leave its files alone, if it must.
@@ -71,7 +72,7 @@ func standBy(ctx context.Context, c *config.Config, progress func(needs uint64),
 		case <-ctx.Done():
 			return nil
 		case <-time.After(100 * time.Millisecond):
-			progress(spare)
+			progress(worker.Spare)
 		}
 	}
 	return nil

@@ -5,17 +5,16 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
-	dto "github.com/prometheus/client_model/go"
 
 	"github.com/keelhaul/keelhaul/internal/base/version"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/server/volumes"
+	"github.com/keelhaul/keelhaul/internal/server/worker"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
@@ -65,6 +64,8 @@ type Status struct {
 	DamagedFiles []string `json:"damaged_files,omitempty"`
 	// Superseded names the histories that this replica has set aside for "keelhaul export".
 	Superseded []string `json:"superseded,omitempty"`
+	// Gateways has the name of each that uses this replica or, in plain text, its host.
+	Gateways []string `json:"gateways,omitempty"`
 	*Detail
 }
 
@@ -132,7 +133,7 @@ func (s *server) status(detailed bool) Status {
 		}
 	}
 	status := Status{
-		Name: s.config.Name, State: string(state), Absent: view.Absent.Names(), Superseded: s.superseded(),
+		Name: s.config.Name, State: string(state), Absent: view.Absent.Names(), Superseded: s.superseded(), Gateways: s.gateways(),
 		Epoch: shown.Epoch, Index: shown.Index, Position: shown.Position, Digest: shown.Root.String(),
 		LeaderChanges: m.leaderChanges.Load(), Resets: m.resets.Load(), RepairBytes: m.repairBytes.Load(), LostRevisions: m.lostRevisions.Load(),
 		Group: s.config.GroupName(), Region: s.config.Region, Version: version.String(), DiskFreeBytes: diskFreeBytes(s.config.DataDir), DiskTrouble: s.diskTrouble(),
@@ -182,6 +183,20 @@ func (s *server) ready() error {
 	return err
 }
 
+// weary reports whether a gateway should look for another replica, though this one may serve.
+func (s *server) weary() bool {
+	return s.View().State != consensus.StateServing || s.batcher.Lagging() || s.ready() != nil
+}
+
+// gateways names those that use this replica.
+func (s *server) gateways() (names []string) {
+	if dock := s.dock.Load(); dock != nil {
+		names = dock.Gateways()
+	}
+	slices.Sort(names)
+	return names
+}
+
 // Detail is what GET /status?detail adds, for the dashboard.
 type Detail struct {
 	// Time is the replica's clock, to which the times of its events are relative.
@@ -200,23 +215,15 @@ type Detail struct {
 	Events     []Event      `json:"events"`
 }
 
-func readMetric(metric prometheus.Metric) *dto.Metric {
-	value := new(dto.Metric)
-	_ = metric.Write(value) // counters and histograms have no way to fail
-	return value
-}
-
-func countOf(counter prometheus.Counter) float64 { return readMetric(counter).GetCounter().GetValue() }
-
 func (s *server) detail() *Detail {
 	m := &s.batcher.Metrics
 	events, fetched := s.events.recent()
 	detail := &Detail{
 		Time: time.Now(), StateBytes: s.View().Size, Fetched: s.metrics.repairBytes.Load() - fetched,
 		Keys: s.metrics.state.keys.Load(), Leases: s.metrics.state.leases.Load(), Connections: int(s.access.Held().Connections),
-		Answered: countOf(m.Answered), Unanswered: countOf(m.Refused) + countOf(m.Failed), Events: events,
+		Answered: worker.CountOf(m.Answered), Unanswered: worker.CountOf(m.Refused) + worker.CountOf(m.Failed), Events: events,
 	}
-	for _, bucket := range readMetric(m.Waits).GetHistogram().GetBucket() {
+	for _, bucket := range worker.ReadMetric(m.Waits).GetHistogram().GetBucket() {
 		detail.Waits = append(detail.Waits, [2]float64{bucket.GetUpperBound(), float64(bucket.GetCumulativeCount())})
 	}
 	return detail

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
-	"github.com/keelhaul/keelhaul/internal/base/corrupt"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/replica"
+	"github.com/keelhaul/keelhaul/internal/server/worker"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
@@ -79,8 +79,7 @@ func (w *watchdog) applying(post func(any)) func(any) {
 	}
 }
 
-// errDamaged ends a worker that has found corruption which only a new process can cure.
-var errDamaged = corrupt.MemoryError("the memory is damaged")
+var errDamaged = worker.ErrDamaged
 
 // settings returns a hash of the configuration. The protocol trusts the configuration, but it can be
 // corrupted like any other memory. The hash also covers the flag that closes the batcher, which must

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"errors"
-	"net"
 	"net/http/httptest"
 	"reflect"
 	"sync"
@@ -14,7 +13,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/keelhaul/keelhaul/internal/base/slow"
-	"github.com/keelhaul/keelhaul/internal/frontend/local"
 	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
@@ -61,49 +59,6 @@ func TestReadsOfTheLogDoNotHideACheckpointThatHangs(t *testing.T) {
 	if !counted(func() { w.markAlive(replica.Checkpointer) }) || counted(func() {}) {
 		t.Error("reads must count while the checkpointer works, and only then")
 	}
-}
-
-func TestOnlySilenceOfThePortIsAHang(t *testing.T) {
-	slow.Test(t)
-	t.Parallel()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	port := door{address: listener.Addr(), announce: func(net.Addr) {}}
-	if !port.silent(t.Context()) {
-		t.Error("a port that accepts nobody passed")
-	}
-	if err := port.answers(t.Context()); err != nil {
-		t.Error("a slow port was taken for a damaged one:", err)
-	}
-	if listener.Close(); port.silent(t.Context()) || port.answers(t.Context()) != nil {
-		t.Error("a failure to connect was taken for a hang")
-	}
-}
-
-func TestSilentPortThatRefusesACrowdIsOnlyBusy(t *testing.T) {
-	s := &server{batcher: local.New(nil, nil, nil, prometheus.NewRegistry())}
-	for refusals, want := range map[float64]bool{10: false, 10_000: true} {
-		if s.passes(func() bool { s.batcher.Metrics.Refused.Add(refusals); return false }) != want {
-			t.Errorf("with %v refusals, it is not %v that it passes", refusals, want)
-		}
-	}
-}
-
-func TestPortThatDropsEveryClientFailsItsProbe(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	defer listener.Close()
-	go func() {
-		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-			conn.Close()
-		}
-	}()
-	eventually(t, func(ctx context.Context) error { // a probe that a busy machine delays does not count
-		if (door{address: listener.Addr(), announce: func(net.Addr) {}}).answers(ctx) == nil {
-			return errors.New("it passed")
-		}
-		return nil
-	})
 }
 
 func TestCorruptLimitsOfThePortAreNoticed(t *testing.T) {

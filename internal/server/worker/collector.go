@@ -1,4 +1,4 @@
-package server
+package worker
 
 import (
 	"context"
@@ -9,7 +9,6 @@ import (
 	"time"
 
 	pages "github.com/keelhaul/keelhaul/internal/base/heap"
-	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
 // headroom is how far the heap may grow between garbage collections. The state is not on the heap,
@@ -53,7 +52,7 @@ func readHeap() heapFigures {
 // from all over its tables, and one absurd size sets a goal that the heap never reaches.
 func (h heapFigures) check() error {
 	if max(h.marked, h.scanned) > h.total {
-		return fmt.Errorf("%w: the collector found %d bytes in the heap and %d on stacks, of %d", errDamaged, h.marked, h.scanned, h.total)
+		return fmt.Errorf("%w: the collector found %d bytes in the heap and %d on stacks, of %d", ErrDamaged, h.marked, h.scanned, h.total)
 	}
 	return nil
 }
@@ -66,10 +65,18 @@ func (h heapFigures) leastLimit() int64 {
 	return int64(live+h.stacks+min(h.gaps, h.total)+min(live, h.pointers+h.scanned)/4) + headroom/4
 }
 
-// paceCollector keeps adjusting the garbage collector's percentage and limit, and tells the
+// Memory is what a process holds besides its heap's usual contents.
+type Memory struct {
+	// State is the size of a replica's state, and Mapped the memory that its store has mapped.
+	State, Mapped uint64
+	// Held is the bytes of clients' requests and replies.
+	Held int64
+}
+
+// PaceCollector keeps adjusting the garbage collector's percentage and limit, and tells the
 // allowance what the heap needs. If corruption stops this goroutine, the collector keeps settings
 // that suited a smaller heap. But the allowance then stops growing too, so the supervisor notices.
-func (s *server) paceCollector(ctx context.Context) error {
+func PaceCollector(ctx context.Context, memory func() Memory, needs *Peak) error {
 	ticker := time.NewTicker(250 * time.Millisecond)
 	defer ticker.Stop()
 	// GOGC or GOMEMLIMIT turns this pacing off. No gain from that was measured: with GOGC=off an operation
@@ -86,25 +93,26 @@ func (s *server) paceCollector(ctx context.Context) error {
 		if err := heap.check(); err != nil {
 			return err
 		}
-		live, state := heap.marked+heap.scanned, min(s.View().Size, maxState)
+		other := memory()
+		live, state := heap.marked+heap.scanned, min(other.State, MaxState)
 		garbage := headroomWith(state)
-		s.allowance.heap.raise(live+max(live, garbage)+heap.stacks, maxHeap)
+		needs.Raise(live+max(live, garbage)+heap.stacks, MaxHeap)
 		if heap.goal > UsualHeap { // the indexes of a large state, which are read at random
 			pages.ExtendHugePages(int(min(heap.goal*9/8, headroom+garbage+state/8)))
 		}
 		if operatorPaces {
-			s.allowance.heap.raise(min(min(heap.goal, maxHeap)*9/8+heap.stacks, maxHeap), maxHeap)
+			needs.Raise(min(min(heap.goal, MaxHeap)*9/8+heap.stacks, MaxHeap), MaxHeap)
 			continue
 		}
 		// The percentage suits the heap as it was last measured. If a burst makes the live heap ten
 		// times larger, the limit keeps the garbage from growing tenfold too. Memory that clients
 		// hold leaves less room for garbage.
-		held := min(max(s.access.Held().Passing, 0), headroom*3/4)
+		held := min(max(other.Held, 0), headroom*3/4)
 		usual := int64(live+heap.stacks+max(live/2, garbage)+headroom/2) - held
 		// With a small state, the bound on memory leaves less room than that.
 		room := usual
 		if state > 0 {
-			room = int64(state*3/2) + heapBeyondState - int64(merkle.Mapped())
+			room = int64(state*3/2) + heapBeyondState - int64(other.Mapped)
 		}
 		if want := min(usual, max(room, heap.leastLimit())); want > limit || want < limit-headroom/4 {
 			limit = want + headroom/8

@@ -1,4 +1,4 @@
-package server
+package worker
 
 import (
 	"context"
@@ -30,8 +30,9 @@ import (
 // same questions to them again and again, and ends if an answer changes.
 const tablesInterval = time.Second
 
-// watchTables returns when ctx ends, or the tables are damaged.
-func watchTables(ctx context.Context, samples []proto.Message) error {
+// WatchTables returns when ctx ends, or the tables are damaged.
+func WatchTables(ctx context.Context) error {
+	samples := sampleMessages()
 	first, err := answers(samples)
 	for err == nil {
 		select {
@@ -44,7 +45,7 @@ func watchTables(ctx context.Context, samples []proto.Message) error {
 			err = errors.New("an answer has changed")
 		}
 	}
-	return fmt.Errorf("%w: in the tables of the codecs, the errors or the curve: %w", errDamaged, err)
+	return fmt.Errorf("%w: in the tables of the codecs, the errors or the curve: %w", ErrDamaged, err)
 }
 
 func answers(samples []proto.Message) (checksum.Hash, error) {

@@ -1,4 +1,4 @@
-package server
+package worker
 
 import (
 	"context"
@@ -51,17 +51,17 @@ func missesAFlipIn(t *testing.T, value reflect.Value) (wrong error) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 5*tablesInterval)
 		defer cancel()
-		must(t, watchTables(ctx, sampleMessages()))
+		must(t, WatchTables(ctx))
 
 		ctx, cancel = context.WithTimeout(t.Context(), 5*tablesInterval)
 		defer cancel()
 		ended := make(chan error)
-		go func() { ended <- watchTables(ctx, sampleMessages()) }()
+		go func() { ended <- WatchTables(ctx) }()
 		time.Sleep(tablesInterval / 2)
 		first := (*byte)(unsafe.Pointer(value.UnsafeAddr()))
 		flip(first)
 		defer flip(first)
-		if err := <-ended; !errors.Is(err, errDamaged) {
+		if err := <-ended; !errors.Is(err, ErrDamaged) {
 			wrong = errors.Join(errors.New("the flip went unseen"), err)
 		}
 	})
