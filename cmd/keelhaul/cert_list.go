@@ -65,7 +65,7 @@ func (l *listing) run(onlyExpiring bool) error {
 		if last.State == rights.Good {
 			good = fmt.Sprint(len(slices.DeleteFunc(certificates, func(c rights.Listing) bool { return c.State != rights.Good })))
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", latest.Name, good, describeRights(latest.All, latest.Grant), latest.Serial, describeExpiry(last.Expires))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", latest.Name, good, describeRights(latest.All, latest.Grant)+describeNames(latest.For), latest.Serial, describeExpiry(last.Expires))
 	}
 	return errors.Join(err, table.Flush())
 }
@@ -149,6 +149,17 @@ func describeRights(all bool, grant rights.Grant) string {
 		parts = append(parts, "read "+describePrefix(prefix))
 	}
 	return cmp.Or(strings.Join(parts, ", "), "do nothing")
+}
+
+// describeNames follows a gateway's rights.
+func describeNames(beginnings []string) string {
+	switch {
+	case len(beginnings) == 0:
+		return ""
+	case slices.Contains(beginnings, ""):
+		return ", as a gateway for every client"
+	}
+	return ", as a gateway for " + strings.Join(beginnings, "*, ") + "*"
 }
 
 func describePrefix(prefix string) string {

@@ -44,20 +44,22 @@ a record of its volumes, in a directory beside its keys, such as keys/r3.kept,
 and does not begin until it has written that record.`,
 		Example: "  keelhaul serve --config north/r3.toml",
 		Args:    cobra.NoArgs,
-		Run: func(*cobra.Command, []string) {
-			// The supervisor reads no file.
-			slog.SetDefault(slog.New(slog.NewTextHandler(supervisor.Stderr(), nil)).With("replica", flags.name()))
-			if os.Getenv("GRPC_GO_LOG_SEVERITY_LEVEL") == "" { // gRPC logs its errors by itself
-				grpclog.SetLoggerV2(grpclog.NewLoggerV2(io.Discard, io.Discard, supervisor.Stderr()))
-			}
-			supervisor.Main(flags.work)
-		},
+		Run:     func(*cobra.Command, []string) { supervise("replica", flags.name(), flags.work) },
 	}
 	flags.addPaths(command.Flags())
 	// Off by default: protocol.Config says what it gains, and when to use it.
 	command.Flags().StringVar(&flags.giveUpAfter, "give-up-after", "", `in doubt, open a new epoch after this long, such as 15s, or "never"`)
 	cobra.CheckErr(command.MarkFlagRequired("config"))
 	return command
+}
+
+// supervise never returns. The supervisor reads no file, so its log has the name that the command line gives.
+func supervise(role, name string, work supervisor.Work) {
+	slog.SetDefault(slog.New(slog.NewTextHandler(supervisor.Stderr(), nil)).With(role, name))
+	if os.Getenv("GRPC_GO_LOG_SEVERITY_LEVEL") == "" { // gRPC logs its errors by itself
+		grpclog.SetLoggerV2(grpclog.NewLoggerV2(io.Discard, io.Discard, supervisor.Stderr()))
+	}
+	supervisor.Main(work)
 }
 
 func (f *serveFlags) addPaths(set *pflag.FlagSet) {

@@ -27,6 +27,7 @@ import (
 
 func upCommand() *cobra.Command {
 	var plan config.Plan
+	var count int
 	command := &cobra.Command{
 		Use:   "up",
 		Short: "Run a whole group on this machine",
@@ -39,12 +40,17 @@ Members that "keelhaul member" adds or removes meanwhile are started or stopped.
 			if err != nil {
 				return err
 			}
+			gateways, err := planGateways(plan.Dir, group, count)
+			if err != nil {
+				return err
+			}
 			ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGINT, syscall.SIGTERM)
 			defer stop()
-			return runGroup(ctx, command.OutOrStdout(), plan.Dir, group)
+			return runGroup(ctx, command.OutOrStdout(), plan.Dir, group, gateways)
 		},
 	}
 	addPlanFlags(command, &plan, defaultDir)
+	command.Flags().IntVar(&count, "gateways", 0, "run so many gateways too, on the ports from base-port + 200, ten apart")
 	return command
 }
 
@@ -74,7 +80,7 @@ type replicaExit struct {
 	err    error
 }
 
-func runGroup(ctx context.Context, out io.Writer, dir string, group *config.Config) error {
+func runGroup(ctx context.Context, out io.Writer, dir string, group *config.Config, gateways []localGateway) error {
 	program, err := os.Executable()
 	if err != nil {
 		return err
@@ -103,7 +109,7 @@ func runGroup(ctx context.Context, out io.Writer, dir string, group *config.Conf
 				stops[member], left = stop, left+1
 				running.Go(func() {
 					occupied[member.Seat].Lock()
-					err := runReplica(life, program, config.Path(dir, int(member.Seat)))
+					err := runChild(life, program, "serve", "--config", config.Path(dir, int(member.Seat)))
 					occupied[member.Seat].Unlock()
 					select {
 					case exits <- replicaExit{member, err}:
@@ -114,6 +120,13 @@ func runGroup(ctx context.Context, out io.Writer, dir string, group *config.Conf
 		}
 	}
 	follow()
+	ended := make(chan localGateway, len(gateways))
+	for _, g := range gateways {
+		running.Go(func() {
+			_ = runChild(ctx, program, g.arguments...) // it has said why
+			ended <- g
+		})
+	}
 	for ready, poll := false, time.After(0); left > 0; {
 		select {
 		case <-ctx.Done():
@@ -127,9 +140,16 @@ func runGroup(ctx context.Context, out io.Writer, dir string, group *config.Conf
 				continue
 			}
 			up := slices.DeleteFunc(surveyGroup(ctx, group), func(v view) bool { return v.State != "serving" && v.State != "standby" })
-			if poll, ready = time.After(100*time.Millisecond), len(up) >= left; ready {
-				announce(out, dir, group)
+			if poll, ready = time.After(100*time.Millisecond), len(up) >= left && gatewaysServe(ctx, gateways); ready {
+				announce(out, dir, group, gateways)
 			}
+		case g := <-ended:
+			if ctx.Err() != nil {
+				return nil
+			} else if !ready {
+				return fmt.Errorf("%s did not start", g.name)
+			}
+			fmt.Fprintf(out, "%s has ended. To start it again: keelhaul %s\n", g.name, strings.Join(g.arguments, " "))
 		case exit := <-exits:
 			seat := exit.member.Seat
 			switch left--; {
@@ -179,20 +199,27 @@ func emptyRunDirectory(dir string) {
 	}
 }
 
-func runReplica(ctx context.Context, program, configuration string) error {
+func runChild(ctx context.Context, program string, arguments ...string) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	serve := exec.CommandContext(ctx, program, "serve", "--config", configuration)
+	serve := exec.CommandContext(ctx, program, arguments...)
 	serve.Stdout, serve.Stderr, serve.SysProcAttr = os.Stdout, os.Stderr, supervisor.EndsWithParent()
 	serve.Cancel = func() error { return serve.Process.Signal(syscall.SIGTERM) }
 	serve.WaitDelay = 10 * time.Second
 	return serve.Run()
 }
 
-func announce(out io.Writer, dir string, group *config.Config) {
-	var endpoints []string
+func announce(out io.Writer, dir string, group *config.Config, gateways []localGateway) {
+	var endpoints, through []string
 	for _, r := range group.Members() {
 		endpoints = append(endpoints, r.Client)
+	}
+	listed := strings.Join(endpoints, ",")
+	for _, g := range gateways {
+		through = append(through, g.client)
+	}
+	if len(through) > 0 {
+		listed, endpoints = listed+"\n  gateways   "+strings.Join(through, ","), through
 	}
 	fmt.Fprintf(out, `
 The group is serving. Ctrl-C stops it.
@@ -201,5 +228,5 @@ The group is serving. Ctrl-C stops it.
   try        etcdctl --endpoints %s put feeder/7 open
   look       keelhaul status --dir %s
 
-`, strings.Join(endpoints, ","), group.URL(endpoints[0]), dir)
+`, listed, group.URL(endpoints[0]), dir)
 }

@@ -105,10 +105,7 @@ func (a *Authority) RenewReplica(seat int, hosts []string) error {
 		if err != nil {
 			return err
 		}
-		hosts = shown.DNSNames
-		for _, ip := range shown.IPAddresses {
-			hosts = append(hosts, ip.String())
-		}
+		hosts = HostsOf(shown)
 	}
 	var w writer
 	w.keepError(os.MkdirAll(a.Keys(c.Name), 0o700))

@@ -88,6 +88,11 @@ func serverTemplate(id identity, generation uint64, hosts ...string) *x509.Certi
 		IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1), net.IPv6loopback},
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
 	}
+	addHosts(template, hosts)
+	return template
+}
+
+func addHosts(template *x509.Certificate, hosts []string) {
 	for _, host := range hosts {
 		if ip := net.ParseIP(host); ip != nil && !slices.ContainsFunc(template.IPAddresses, ip.Equal) {
 			template.IPAddresses = append(template.IPAddresses, ip)
@@ -95,7 +100,6 @@ func serverTemplate(id identity, generation uint64, hosts ...string) *x509.Certi
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
-	return template
 }
 
 func clientTemplate(id *rights.Identity) *x509.Certificate {

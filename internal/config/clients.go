@@ -94,13 +94,16 @@ func sideBySide(jobs int, do func(i int) error) error {
 }
 
 // Issue gives a client a new key, and a certificate of a later generation. Its
-// earlier ones stay good until they are revoked.
-func (a *Authority) Issue(id rights.Identity) (rights.Identity, error) {
+// earlier ones stay good until they are revoked. A gateway needs the hosts at which it serves.
+func (a *Authority) Issue(id rights.Identity, hosts ...string) (rights.Identity, error) {
 	revoked, err := a.Revocations()
 	if err != nil {
 		return id, err
 	}
 	template, err := a.nextTemplate(&id, revoked)
+	if err == nil && len(id.For) > 0 {
+		err = serveAt(template, hosts)
+	}
 	if err != nil {
 		return id, err
 	}
@@ -112,6 +115,9 @@ func (a *Authority) Issue(id rights.Identity) (rights.Identity, error) {
 	if a.addRecord(&w, made); w.sync() == nil {
 		w.write(filepath.Join(a.Keys(id.Name), "ca.crt"), a.self.certificatePEM(), 0o644)
 		w.save(filepath.Join(a.Keys(id.Name), "client"), made)
+	}
+	if len(id.For) > 0 && w.err == nil {
+		w.write(filepath.Join(a.Keys(id.Name), SpareFile), (&spare{Keys: readGatewayKeys(a.Keys(id.Name))}).encode(), 0o600)
 	}
 	return id, w.sync()
 }

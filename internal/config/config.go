@@ -96,7 +96,7 @@ func (c *Config) MostOldDisks() int {
 
 // ClientsNeedTLS reports whether the client port refuses plain text.
 func (c *Config) ClientsNeedTLS() bool {
-	return c.SecureClients || !c.InsecureClients && !isLoopback(c.Listen.Client)
+	return c.SecureClients || !c.InsecureClients && !IsLoopback(c.Listen.Client)
 }
 
 // ClientURL is what a seat advertises to clients.
@@ -104,7 +104,7 @@ func (c *Config) ClientURL(seat int) string { return c.URL(c.Current(seat).Clien
 
 // URL adds the scheme to the address of a client port.
 func (c *Config) URL(address string) string {
-	if c.InsecureClients || isLoopback(address) && !c.ClientsNeedTLS() {
+	if c.InsecureClients || IsLoopback(address) && !c.ClientsNeedTLS() {
 		return "http://" + address
 	}
 	return "https://" + address
@@ -154,7 +154,8 @@ func hostOf(address string) (string, bool) {
 	return host, splitErr == nil && err == nil && number > 0
 }
 
-func isLoopback(address string) bool {
+// IsLoopback reports whether only this machine can reach an address.
+func IsLoopback(address string) bool {
 	host, _ := hostOf(address)
 	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }

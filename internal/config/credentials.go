@@ -59,14 +59,17 @@ func (c *Config) ServerTLS() *tls.Config {
 	if !c.ClientsNeedTLS() {
 		return nil
 	}
+	return ClientPortTLS(c.Authority, func() *tls.Certificate { return new(c.latest.Load().ServerCertificate) })
+}
+
+// ClientPortTLS is for the client port of a replica or a gateway.
+func ClientPortTLS(authority *x509.CertPool, own func() *tls.Certificate) *tls.Config {
 	return &tls.Config{
-		MinVersion: tls.VersionTLS12,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-			return new(c.latest.Load().ServerCertificate), nil
-		},
-		ClientAuth: tls.RequireAndVerifyClientCert,
-		ClientCAs:  c.Authority,
-		NextProtos: []string{"h2", "http/1.1"},
+		MinVersion:     tls.VersionTLS12,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return own(), nil },
+		ClientAuth:     tls.RequireAndVerifyClientCert,
+		ClientCAs:      authority,
+		NextProtos:     []string{"h2", "http/1.1"},
 	}
 }
 

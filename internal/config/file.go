@@ -220,7 +220,7 @@ func (c *Config) setListen(override Addresses) error {
 // listenFor listens everywhere for a host that is given by name: on the machine
 // itself that name often leads to loopback, where nobody else would find it.
 func listenFor(address string) string {
-	if host, port, _ := net.SplitHostPort(address); net.ParseIP(host) == nil && !isLoopback(address) {
+	if host, port, _ := net.SplitHostPort(address); net.ParseIP(host) == nil && !IsLoopback(address) {
 		return ":" + port
 	}
 	return address

@@ -104,7 +104,7 @@ func (a *Authority) Newcomer(seat int, host string, basePort int) (member manife
 	if err != nil {
 		return member, err
 	}
-	if isLoopback(own.Peer) != isLoopback(model.own().Peer) {
+	if IsLoopback(own.Peer) != IsLoopback(model.own().Peer) {
 		return member, fmt.Errorf("%s at %s and %s at %s could not reach each other, since only one is on loopback", own.Name, own.Peer, model.Name, model.own().Peer)
 	}
 	own.Tenure = manifest.Tenure(rand.Text()[:16])

@@ -80,6 +80,11 @@ func AwaitIdle(ctx context.Context, dataDir string, addresses []string) error {
 	return retryWhileBusy(ctx, claimTimeout, func() error { return WhileIdle(dataDir, addresses, func() error { return nil }) })
 }
 
+// AwaitPorts is AwaitIdle for a process that has no data directory.
+func AwaitPorts(ctx context.Context, addresses ...string) error {
+	return retryWhileBusy(ctx, rivalTimeout, func() error { return checkFree(addresses) })
+}
+
 // awaitPredecessor is retryWhileBusy for a start, which does not give up on a process that is exiting.
 func awaitPredecessor(ctx context.Context, dataDir string, attempt func() error) error {
 	err := retryWhileBusy(ctx, claimTimeout, attempt)

@@ -1,0 +1,101 @@
+package config
+
+import (
+	"crypto/ecdsa"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/keelhaul/keelhaul/internal/base/userfile"
+	"github.com/keelhaul/keelhaul/internal/config/rights"
+)
+
+// A gateway has one certificate, which it shows to the replicas as their client and to its own clients as their server.
+// Its directory is a client's, with a spare copy.
+var gatewayKeyNames = []string{"ca.crt", "client.crt", "client.key"}
+
+// GatewayKeys are the contents of a gateway's keys directory.
+type GatewayKeys struct {
+	rights.Identity
+	Certificate  tls.Certificate
+	Authority    *x509.CertPool
+	AuthorityKey *ecdsa.PublicKey
+	// Damage is nil, or why the spare copy is used.
+	Damage error
+}
+
+// LoadGatewayKeys reads a directory's files or, if they do not verify, its spare copy.
+func LoadGatewayKeys(dir string) (*GatewayKeys, error) {
+	keys, err := readGatewayKeys(dir).gateway()
+	if err == nil {
+		return keys, nil
+	}
+	err = fmt.Errorf("%s: %w", dir, err)
+	if original := readSpare(filepath.Join(dir, SpareFile)); original != nil {
+		if keys, failure := original.Keys.gateway(); failure == nil {
+			keys.Damage = err
+			return keys, nil
+		}
+	}
+	return nil, err
+}
+
+func readGatewayKeys(dir string) keyFiles {
+	files := keyFiles{}
+	for _, name := range gatewayKeyNames {
+		content, _ := readFile(filepath.Join(dir, name)) // verifying names what is missing
+		files[name] = userfile.Lines(content)
+	}
+	return files
+}
+
+func (f keyFiles) gateway() (*GatewayKeys, error) {
+	certificate, err := f.signedCertificate("client.crt")
+	if err != nil {
+		return nil, fmt.Errorf(`%w; a gateway needs the directory that "keelhaul cert issue --gateway-for" makes`, err)
+	}
+	keys := &GatewayKeys{Identity: rights.Of(certificate), Authority: x509.NewCertPool()}
+	if len(keys.For) == 0 {
+		return nil, fmt.Errorf(`client.crt is that of %s, which is no gateway; "keelhaul cert issue --gateway-for" makes one`, keys.Name)
+	}
+	authority, err := f.signedCertificate("ca.crt")
+	if err != nil {
+		return nil, err
+	}
+	keys.Authority.AddCert(authority)
+	if keys.AuthorityKey, _ = authority.PublicKey.(*ecdsa.PublicKey); keys.AuthorityKey == nil {
+		return nil, errors.New("ca.crt was not made by `keelhaul init`")
+	}
+	keys.Certificate, err = f.pair("client")
+	return keys, err
+}
+
+// HostsOf returns the hosts that a certificate names.
+func HostsOf(certificate *x509.Certificate) []string {
+	hosts := slices.Clone(certificate.DNSNames)
+	for _, ip := range certificate.IPAddresses {
+		hosts = append(hosts, ip.String())
+	}
+	return hosts
+}
+
+// serveAt makes a client's certificate a server's too.
+func serveAt(template *x509.Certificate, hosts []string) error {
+	if len(hosts) == 0 {
+		return errors.New("a gateway needs --host: the name or address by which its clients reach it")
+	}
+	for _, host := range hosts {
+		// Replicas know each other by such names.
+		if strings.ContainsAny(host, "*/ ") || strings.Contains(strings.ToLower(host), "keelhaul.invalid") || host == "" || strings.Contains(host, ":") && net.ParseIP(host) == nil {
+			return fmt.Errorf("%q cannot be a gateway's host: give one name or address, without a port", host)
+		}
+	}
+	addHosts(template, hosts)
+	template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+	return nil
+}
