@@ -189,7 +189,9 @@ type Envelope struct {
 	// How much longer the gateway waits for the outcome.
 	Left uint32 `protobuf:"varint,7,opt,name=left,proto3" json:"left,omitempty"`
 	// A seal to Present to whichever replica runs the request.
-	Proof         []byte `protobuf:"bytes,8,opt,name=proof,proto3" json:"proof,omitempty"`
+	Proof []byte `protobuf:"bytes,8,opt,name=proof,proto3" json:"proof,omitempty"`
+	// How long before its arrival here the call reached the gateway, or 0 if it is a later step of a call.
+	Age           uint32 `protobuf:"varint,9,opt,name=age,proto3" json:"age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,6 +280,13 @@ func (x *Envelope) GetProof() []byte {
 		return x.Proof
 	}
 	return nil
+}
+
+func (x *Envelope) GetAge() uint32 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
 }
 
 // Marks change the link's sieve, a Bloom filter of the keys and prefixes that are watched.
@@ -828,7 +837,7 @@ const file_keelhaul_v1_gateway_proto_rawDesc = "" +
 	"\x04echo\x18\x03 \x01(\x04R\x04echo\x12\x12\n" +
 	"\x04sent\x18\x04 \x01(\x04R\x04sent\x12\x1c\n" +
 	"\twithdrawn\x18\x05 \x03(\x04R\twithdrawn\x12\x14\n" +
-	"\x05seals\x18\x06 \x03(\fR\x05seals\"\xb4\x01\n" +
+	"\x05seals\x18\x06 \x03(\fR\x05seals\"\xc6\x01\n" +
 	"\bEnvelope\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awrapped\x18\x02 \x01(\fR\awrapped\x12\x12\n" +
@@ -837,7 +846,8 @@ const file_keelhaul_v1_gateway_proto_rawDesc = "" +
 	"\x06source\x18\x05 \x01(\fR\x06source\x12\x12\n" +
 	"\x04life\x18\x06 \x01(\rR\x04life\x12\x12\n" +
 	"\x04left\x18\a \x01(\rR\x04left\x12\x14\n" +
-	"\x05proof\x18\b \x01(\fR\x05proof\"[\n" +
+	"\x05proof\x18\b \x01(\fR\x05proof\x12\x10\n" +
+	"\x03age\x18\t \x01(\rR\x03age\"[\n" +
 	"\x05Marks\x12\x14\n" +
 	"\x05fresh\x18\x01 \x01(\bR\x05fresh\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\fR\x05whole\x12\x14\n" +

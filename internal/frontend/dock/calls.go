@@ -97,6 +97,9 @@ func (s *calls) start(envelope *pb.Envelope, echo uint64) {
 	default:
 		request.Wrapped, request.Owner, request.Client, request.Proof = c.wrapped, owner, &c.client, envelope.Proof
 		request.Waited = max(batcher.ReplyTimeout-time.Duration(envelope.Left)*time.Millisecond, 0)
+		if envelope.Age > 0 {
+			request.Arrived = time.Now().Add(-time.Duration(envelope.Age) * time.Millisecond)
+		}
 		if !request.ReadOnly {
 			request.Sender = c
 		}

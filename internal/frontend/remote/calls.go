@@ -180,6 +180,9 @@ func (l *link) take(call *call, id uint64, now time.Time) *pb.Envelope {
 		life := min(l.patience(), call.due.Sub(l.beatAt)-drift)
 		envelope.Life, call.stale = uint32(life.Milliseconds()), l.beatAt.Add(life+drift)
 	}
+	if !call.Arrived.IsZero() {
+		envelope.Age = uint32(min(max(now.Sub(call.Arrived)+l.roundTrip/2, time.Millisecond), time.Hour).Milliseconds())
+	}
 	if client := call.Client; client != nil {
 		if envelope.Name = client.Name; call.once() {
 			envelope.Source = client.Source.Addr().AsSlice()

@@ -261,8 +261,11 @@ func (b *Backend) Seal(epoch, index uint64) []byte {
 // Group implements [backend.Backend]. Its members are gateways, so that a client which came by one stays with them.
 func (b *Backend) Group() backend.Group {
 	view := b.View()
-	group := backend.Group{ID: view.Group, Self: firstSeat, Leader: view.Leader}
-	for i, url := range b.config.Gateways {
+	group := backend.Group{ID: view.Group, Leader: view.Leader}
+	for i, url := range slices.Sorted(slices.Values(b.config.Gateways)) { // so that all give each other the same seats
+		if url == b.config.Gateways[0] {
+			group.Self = firstSeat + i
+		}
 		group.Members = append(group.Members, backend.Member{Seat: firstSeat + i, Name: fmt.Sprint("gateway-", i+1), ClientURL: url, PeerURL: url})
 	}
 	return group

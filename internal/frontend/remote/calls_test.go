@@ -1,0 +1,245 @@
+package remote
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+)
+
+const ms = time.Millisecond
+
+func TestRequestsPassOverALongPath(t *testing.T) {
+	for _, roundTrip := range []time.Duration{0, 10 * ms, 600 * ms} {
+		story(t, 3, func(r *rig) {
+			r.roundTrip = roundTrip
+			g := r.gateway()
+			w, used := g.watch("n", ""), g.inUse()
+			var want []string
+			for range 30 {
+				began := time.Now()
+				added := do(g, add("n"))
+				if r.must(added.err); added.seal == nil || time.Since(began) > roundTrip+10*ms {
+					t.Fatalf("over %v it took %v, with the seal %q", roundTrip, time.Since(began), added.seal)
+				}
+				want = append(want, r.value("n"))
+				time.Sleep(37 * ms)
+			}
+			r.sees(roundTrip, w, want...)
+			r.must(do(g, put("large", strings.Repeat("x", 100<<10))).err)
+			if view := g.View(); r.count("n") != 30 || g.inUse() != used || (view.RoundTrip-roundTrip).Abs() > 30*ms || used.histories.Load() > 0 {
+				t.Errorf("over %v it counted to %d with %d reads of history, and has %+v", roundTrip, r.count("n"), used.histories.Load(), view)
+			}
+			if skew := time.Until(g.Now()) - time.Hour; skew.Abs() > roundTrip+ms {
+				t.Errorf("its time is %v off the group's", skew)
+			}
+		})
+	}
+}
+
+// The network holds a write for so long that its client is told of an unknown outcome, and writes again.
+func TestAHeldWriteDoesNotUndoALaterOne(t *testing.T) {
+	story(t, 2, func(r *rig) {
+		g := r.gateway()
+		first := g.inUse()
+		first.pause(true)
+		if err := do(g, put("breaker", "closed")).err; !errors.Is(err, backend.ErrUnknown) {
+			t.Fatal(err)
+		}
+		r.must(do(r.Backend, put("breaker", "open")).err)
+		first.lingers.Store(true)
+		first.pause(false)
+		time.Sleep(time.Second)
+		if value := r.value("breaker"); value != "open" {
+			t.Error("the breaker is", value)
+		}
+	})
+}
+
+// The gateway's end of the link is reset, while the replica's has the write in its queue and knows nothing of that.
+func TestAnOutcomeIsUnknownOnlyOnceTheWriteIsStale(t *testing.T) {
+	story(t, 2, func(r *rig) {
+		g := r.gateway()
+		first := g.inUse()
+		first.queue.shut.Store(true)
+		outcome := start(g, put("breaker", "closed"), new(client))
+		time.Sleep(20 * ms)
+		first.up.shut.Store(true)
+		first.hangUp(&first.near)
+		if err := (<-outcome).err; !errors.Is(err, backend.ErrUnknown) {
+			t.Fatal(err)
+		}
+		r.must(do(r.Backend, put("breaker", "open")).err)
+		first.queue.shut.Store(false)
+		time.Sleep(time.Second)
+		if value := r.value("breaker"); value != "open" {
+			t.Error("the breaker is", value)
+		}
+	})
+}
+
+// The same, but the client gives up by itself, and writes again through this gateway.
+func TestAWriteOnANewLinkWaitsForThoseOnTheOld(t *testing.T) {
+	story(t, 2, func(r *rig) {
+		g, hasty := r.gateway(), new(client)
+		first := g.inUse()
+		first.queue.shut.Store(true)
+		start(g, put("breaker", "closed"), hasty)
+		time.Sleep(20 * ms)
+		first.up.shut.Store(true)
+		first.hangUp(&first.near)
+		hasty.gone.Store(true)
+		time.Sleep(ms)
+		time.AfterFunc(300*ms, func() { first.queue.shut.Store(false) })
+		r.must(do(g, put("breaker", "open")).err)
+		time.Sleep(time.Second)
+		if value := r.value("breaker"); value != "open" {
+			t.Error("the breaker is", value)
+		}
+	})
+}
+
+func TestAWriteWhoseClientHasLeftIsWithdrawn(t *testing.T) {
+	story(t, 1, func(r *rig) {
+		g, hasty := r.gateway(), new(client)
+		g.inUse().queue.shut.Store(true)
+		outcome := start(g, add("n"), hasty)
+		time.Sleep(150 * ms)
+		hasty.gone.Store(true)
+		time.Sleep(50 * ms)
+		g.inUse().queue.shut.Store(false)
+		if err := (<-outcome).err; !errors.Is(err, backend.ErrRefused) || r.count("n") != 0 {
+			t.Errorf("it ended with %v, and counts %d", err, r.count("n"))
+		}
+	})
+}
+
+func TestAWriteThatWaitedOutAnOutageIsSentOnlyIfItsClientStillWaits(t *testing.T) {
+	story(t, 1, func(r *rig) {
+		g, hasty := r.gateway(), new(client)
+		r.SetReady(errors.New("there is no leader"))
+		time.Sleep(200 * ms)
+		abandoned, awaited := start(g, add("abandoned"), hasty), start(g, add("awaited"), new(client))
+		time.Sleep(2 * time.Second)
+		hasty.gone.Store(true)
+		r.SetReady(nil)
+		r.must((<-awaited).err)
+		if err := (<-abandoned).err; !errors.Is(err, backend.ErrRefused) || r.count("abandoned") != 0 || r.count("awaited") != 1 {
+			t.Errorf("it ended with %v; the counts are %d and %d", err, r.count("abandoned"), r.count("awaited"))
+		}
+	})
+}
+
+func TestOnlyReadsAndRenewalsAreSentAgainAfterAnUnknownOutcome(t *testing.T) {
+	faults := map[string]func(*replica){
+		"forgets": func(p *replica) {
+			p.forgets.Store(true)
+			time.AfterFunc(100*ms, func() { p.forgets.Store(false) })
+		},
+		"dies": func(p *replica) {
+			p.down.shut.Store(true)
+			time.AfterFunc(100*ms, p.kill)
+		},
+		"falls silent": func(p *replica) { p.down.shut.Store(true) },
+	}
+	for name, fault := range faults {
+		story(t, 2, func(r *rig) {
+			g := r.gateway()
+			lease := do(g, &pb.Request{Op: &pb.Request_LeaseGrant{LeaseGrant: &pb.LeaseGrantRequest{Ttl: 60}}}).GetLeaseGrant().GetId()
+			fault(g.inUse())
+			began := time.Now()
+			write, read := start(g, add("n"), new(client)), start(g, get("n"), new(client))
+			r.must(do(g, &pb.Request{Op: &pb.Request_LeaseRenew{LeaseRenew: &pb.LeaseRenewRequest{Id: lease}}}).err)
+			r.must((<-read).err)
+			if err := (<-write).err; !errors.Is(err, backend.ErrUnknown) || time.Since(began) > 750*ms {
+				t.Errorf("a replica that %s: the write ended with %v after %v", name, err, time.Since(began))
+			}
+			time.Sleep(time.Second)
+			renewals := r.replicas[0].renewals.Load() + r.replicas[1].renewals.Load()
+			time.Sleep(time.Minute)
+			if later := r.replicas[0].renewals.Load() + r.replicas[1].renewals.Load(); r.count("n") != 1 || later != renewals {
+				t.Errorf("a replica that %s: the count is %d, and %d renewals were made up", name, r.count("n"), later-renewals)
+			}
+		})
+	}
+}
+
+func TestAFlippedFlagDoesNotRepeatAWrite(t *testing.T) {
+	story(t, 1, func(r *rig) {
+		g := r.gateway()
+		g.inUse().forgets.Store(true)
+		done := make(chan error)
+		g.Submit(backend.Request{Wrapped: pb.WrapRequest(add("n")), Renewal: true}, func(_ backend.Reply, err error) { done <- err })
+		if err := <-done; !errors.Is(err, backend.ErrUnknown) || r.count("n") != 1 {
+			t.Errorf("it ended with %v, and counts %d", err, r.count("n"))
+		}
+	})
+}
+
+func TestARefusalCountsOnlyForItsOwnRequest(t *testing.T) {
+	refusal := &pb.Outcome{Id: idStep, Fate: pb.Fate_FATE_UNKNOWN}
+	own, other := pb.WrapRequest(add("n")), pb.WrapRequest(add("m"))
+	check := refusal.CheckFor(own)
+	if check == refusal.CheckFor(other) {
+		t.Error("it fits another request")
+	}
+	if refusal.Fate = pb.Fate_FATE_AGAIN; check == refusal.CheckFor(own) {
+		t.Error("it fits another fate")
+	}
+}
+
+func TestAnOverloadReachesTheClientAndOtherRefusalsDoNot(t *testing.T) {
+	story(t, 2, func(r *rig) {
+		g := r.gateway()
+		p := g.inUse()
+		for _, refusal := range []error{backend.ErrOverloaded, backend.ErrCold} {
+			p.refusal.Store(&refusal)
+			if err := do(g, add("n")).err; !errors.Is(err, refusal) {
+				t.Errorf("%v became %v", refusal, err)
+			}
+		}
+		p.refusal.Store(nil)
+		p.trouble.Store(new(errors.New("isolated")))
+		if r.must(do(g, add("n")).err); r.count("n") != 1 || g.inUse() == p {
+			t.Errorf("it counts %d", r.count("n"))
+		}
+	})
+}
+
+func TestALongOutageRefusesAtOnceAndSaysWhy(t *testing.T) {
+	story(t, 2, func(r *rig) {
+		g := r.gateway()
+		r.replicas[0].kill()
+		r.replicas[1].kill()
+		if err := do(g, add("n")).err; err == nil {
+			t.Fatal("it was served")
+		}
+		time.Sleep(4 * time.Second)
+		began := time.Now()
+		if err := do(g, add("n")).err; !errors.Is(err, backend.ErrRefused) || !strings.Contains(err.Error(), "r2:2379: connection refused") || time.Since(began) > 0 {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+	})
+}
+
+func TestSealsAreJudgedAndPresentedByAReplica(t *testing.T) {
+	story(t, 2, func(r *rig) {
+		g, shown := r.gateway(), [][]byte{[]byte("an earlier seal")}
+		for kinship, passes := range map[backend.Kinship]bool{backend.Follows: true, backend.WentBack: false} {
+			g.inUse().kinship.Store(int32(kinship))
+			if err := g.Judge(r.ctx, shown, 0, []byte("a later seal")); (err == nil) != passes {
+				t.Errorf("with the kinship %v: %v", kinship, err)
+			}
+		}
+		g.Present([]byte("proof"))
+		r.within(time.Second, "all are presented", func() bool { return len(r.Presented()) == 3 })
+		r.replicas[0].pause(true)
+		r.replicas[1].pause(true)
+		if g.Judge(r.ctx, shown, 0, []byte("a later seal")) == nil {
+			t.Error("a seal passed that no replica has seen")
+		}
+	})
+}

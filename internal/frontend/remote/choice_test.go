@@ -1,0 +1,133 @@
+package remote
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+)
+
+func TestADispatchArrivesWithinASecondWhileFourOfNineFail(t *testing.T) {
+	faults := map[string]func(*replica){
+		"die":        (*replica).kill,
+		"stop":       func(p *replica) { p.pause(true) },
+		"go deaf":    func(p *replica) { p.up.shut.Store(true) },
+		"are cut":    func(p *replica) { p.skips.Store(true); p.trouble.Store(new(errors.New("isolated"))) },
+		"lag behind": func(p *replica) { p.skips.Store(true); p.queue.shut.Store(true); p.weary.Store(true) },
+	}
+	for name, fault := range faults {
+		t.Run(name, func(t *testing.T) {
+			story(t, 9, func(r *rig) {
+				var watchers []*watcher
+				var gateways []*gateway
+				for range 12 {
+					g := r.gateway()
+					gateways, watchers = append(gateways, g), append(watchers, g.watch("signal", ""))
+				}
+				failed := r.replicas[:4]
+				for _, p := range failed {
+					fault(p)
+				}
+				r.must(do(r.Backend, put("signal", "shed")).err)
+				time.Sleep(time.Second)
+				for _, w := range watchers {
+					r.sees(0, w, "shed")
+				}
+				r.within(time.Second, "all have left them", func() bool {
+					return !slices.ContainsFunc(gateways, func(g *gateway) bool { return g.Ready() != nil || slices.Contains(failed, g.inUse()) })
+				})
+			})
+		})
+	}
+}
+
+func TestGatewaysSpreadEvenlyAndThenStay(t *testing.T) {
+	story(t, 3, func(r *rig) {
+		r.replicas[1].kill()
+		r.replicas[2].kill()
+		var gateways []*gateway
+		for range 6 {
+			gateways = append(gateways, r.gateway())
+		}
+		w := gateways[0].watch("n", "")
+		r.replicas[1].dead.Store(false)
+		r.replicas[2].dead.Store(false)
+		even := func() bool {
+			return !slices.ContainsFunc(r.replicas, func(p *replica) bool { return len(p.dock.Gateways()) != 2 })
+		}
+		var want []string
+		for began, since := time.Now(), time.Now(); time.Since(since) < time.Second; time.Sleep(200 * ms) {
+			if r.must(do(gateways[0], add("n")).err); !even() {
+				since = time.Now()
+			}
+			if want = append(want, r.value("n")); time.Since(began) > 10*time.Minute {
+				t.Fatal("they are not spread evenly")
+			}
+		}
+		moves := func() (all uint64) {
+			for _, g := range gateways {
+				all += g.View().Moves
+			}
+			return all
+		}
+		before := moves()
+		time.Sleep(30 * time.Second)
+		if r.sees(0, w, want...); moves() != before {
+			t.Errorf("they moved %d times more", moves()-before)
+		}
+	})
+}
+
+func TestAGatewayLearnsNewMembers(t *testing.T) {
+	story(t, 2, func(r *rig) {
+		old, added := r.replicas[0], r.replicas[1]
+		g := r.gateway(old)
+		r.ChangeMembers(backend.Member{Seat: 1, ClientURL: "http://" + added.address})
+		time.Sleep(200 * ms)
+		old.kill()
+		if r.must(do(g, get("n")).err); g.inUse() != added {
+			t.Error("it uses", g.View().Replica)
+		}
+		if group := g.Group(); len(group.Members) != 1 || group.Members[0].ClientURL != "http://gateway:2379" || g.Manifest() != 0 {
+			t.Errorf("its clients are told of %+v", group)
+		}
+	})
+}
+
+func TestAGatewayBypassesNoProxy(t *testing.T) {
+	story(t, 2, func(r *rig) {
+		proxy, member := r.replicas[0], r.replicas[1]
+		r.SetGroup(backend.Group{ID: 1, Members: []backend.Member{{ClientURL: "http://" + member.address}}})
+		g := r.gateway(proxy)
+		proxy.kill()
+		if do(g, get("n")).err == nil {
+			t.Error("it went round")
+		}
+	})
+}
+
+func TestAGatewayServesOneGroup(t *testing.T) {
+	story(t, 3, func(r *rig) {
+		r.SetGroup(backend.Group{ID: 0xbad})
+		stranger := r.addReplica()
+		stranger.group.Store(new(r.Group()))
+		r.SetGroup(backend.Group{ID: 1})
+
+		torn := r.launch(r.replicas[0], stranger)
+		time.Sleep(3 * time.Second)
+		if err := torn.Ready(); err == nil || !strings.Contains(err.Error(), "r4:2379: it is of the group bad") {
+			t.Error("with one endpoint of each:", err)
+		}
+		g := r.gateway()
+		for _, p := range r.replicas[:3] {
+			p.kill()
+		}
+		time.Sleep(time.Second)
+		if err := g.Ready(); g.Group().ID != 1 || err == nil || !strings.Contains(err.Error(), "r4:2379: it is of the group bad, and this gateway serves 1") {
+			t.Errorf("it serves %x: %v", g.Group().ID, err)
+		}
+	})
+}
