@@ -1,5 +1,6 @@
 # Prometheus alert rules. They expect one scrape job for each group, with a name that
 # starts with "keelhaul", and every replica's HTTP port as a target, at least once a minute.
+# A group's gateways need a job of their own, with a name that starts with "gateway".
 # Keelhaul mends most damage itself, so only `page` needs anybody now.
 groups:
   - name: keelhaul
@@ -206,3 +207,31 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.job }} has had no backup for two days."
+
+      # Its clients may have no other way in.
+      - alert: KeelhaulGatewayNotServing
+        expr: up{job=~"gateway.*"} unless on (job, instance) keelhaul_gateway_ready == 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The gateway {{ $labels.instance }} is down, or reaches no replica that can serve. Its /readyz says why."
+
+      - alert: KeelhaulNoGateway
+        expr: count by (job) (up{job=~"gateway.*"}) unless on (job) keelhaul_gateway_ready == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "No gateway of {{ $labels.job }} is serving."
+
+      - alert: KeelhaulGatewayUnsteady
+        expr: resets(keelhaul_gateway_uptime_seconds[1h]) > 3 or increase(keelhaul_gateway_moves_total[15m]) > 20
+        labels: { severity: ticket }
+        annotations:
+          summary: "The gateway {{ $labels.instance }} keeps restarting, or changing its replica. Its log says why."
+
+      - alert: KeelhaulGatewayDamagedKeys
+        expr: keelhaul_gateway_damaged_keys > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The gateway {{ $labels.instance }} has damaged keys. Copy them again."

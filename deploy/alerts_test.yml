@@ -283,3 +283,24 @@ tests:
         exp_samples:
           - { labels: '{alertname="KeelhaulCertificatesExpiring", job="near"}', value: 1 }
           - { labels: '{alertname="KeelhaulExpiredCertificateRefused", job="past"}', value: 1 }
+
+  - name: a gateway that fails raises a ticket, only all of a job's page, and none counts as a replica
+    interval: 1m
+    input_series:
+      - { series: 'up{job="gateways-north", instance="sound"}', values: 1x20 }
+      - { series: 'keelhaul_gateway_ready{job="gateways-north", instance="sound"}', values: 1x20 }
+      - { series: 'keelhaul_gateway_moves_total{job="gateways-north", instance="sound"}', values: 0+1x20 }
+      - { series: 'up{job="gateways-north", instance="down"}', values: 0x20 }
+      - { series: 'keelhaul_gateway_moves_total{job="gateways-north", instance="restless"}', values: 0+5x20 }
+      - { series: 'keelhaul_gateway_damaged_keys{job="gateways-north", instance="rotten"}', values: 1x20 }
+      - { series: 'up{job="gateways-south", instance="cut"}', values: 1x20 }
+      - { series: 'keelhaul_gateway_ready{job="gateways-south", instance="cut"}', values: 0x20 }
+    promql_expr_test:
+      - eval_time: 18m
+        expr: count by (alertname, job, instance) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - { labels: '{alertname="KeelhaulGatewayNotServing", job="gateways-north", instance="down"}', value: 1 }
+          - { labels: '{alertname="KeelhaulGatewayUnsteady", job="gateways-north", instance="restless"}', value: 1 }
+          - { labels: '{alertname="KeelhaulGatewayDamagedKeys", job="gateways-north", instance="rotten"}', value: 1 }
+          - { labels: '{alertname="KeelhaulGatewayNotServing", job="gateways-south", instance="cut"}', value: 1 }
+          - { labels: '{alertname="KeelhaulNoGateway", job="gateways-south"}', value: 1 }

@@ -36,14 +36,15 @@ func statusCommand() *cobra.Command {
 
 An address that does not answer says nothing of its group. So with --http it counts
 as a failure, unless the addresses are those of one whole group, as its
-configuration has them or by other names for the same hosts.`,
+configuration has them or by other names for the same hosts. Gateways may be among
+them, and then each must be serving.`,
 		Example: "  keelhaul status --dir north --dir south",
 		Args:    cobra.NoArgs,
 		RunE:    flags.run,
 	}
 	command.Flags().StringArrayVar(&flags.dirs, "dir", []string{defaultDir}, "a group's directory; may be repeated")
 	command.Flags().StringArrayVar(&flags.configurations, "config", nil, "any replica's configuration; may be repeated, for several groups")
-	command.Flags().StringSliceVar(&flags.addresses, "http", nil, "the replicas' HTTP addresses, as host:port")
+	command.Flags().StringSliceVar(&flags.addresses, "http", nil, "the replicas' or gateways' HTTP addresses, as host:port")
 	command.Flags().BoolVar(&flags.asJSON, "json", false, "print each replica's whole answer, as a JSON array")
 	command.MarkFlagsMutuallyExclusive("dir", "config", "http")
 	return command
@@ -58,6 +59,12 @@ func (f *statusFlags) run(command *cobra.Command, _ []string) error {
 	var failures []error
 	for _, group := range groups {
 		all = append(all, group.views...)
+		if group.views[0].Gateway {
+			if serving := countServing(group.views); serving < len(group.views) {
+				failures = append(failures, fmt.Errorf("only %d of %d gateways are serving", serving, len(group.views)))
+			}
+			continue
+		}
 		voters := slices.DeleteFunc(slices.Clone(group.views), func(v view) bool { return v.standby })
 		if serving := countServing(voters); serving <= len(voters)/2 {
 			failure := fmt.Errorf("only %d of %d replicas are serving", serving, len(voters))
@@ -83,7 +90,12 @@ type view struct {
 	DiskTrouble                         string   `json:"disk_trouble"`
 	DamagedFiles                        []string `json:"damaged_files"`
 	Group, Region                       string
-	Voters, Addresses                   []string
+	Voters, Addresses, Gateways         []string
+	// The rest is a gateway's.
+	Gateway                     bool
+	Replica                     string
+	RoundTrip                   int64 `json:"round_trip_ms"`
+	Moves, Connections, Watches uint64
 
 	standby bool
 	whole   json.RawMessage
@@ -145,7 +157,11 @@ func showTables(out io.Writer, groups []groupView) (err error) {
 		if len(groups) > 1 {
 			fmt.Fprintln(out, group.title)
 		}
-		err = errors.Join(err, showTable(out, group.views))
+		if group.views[0].Gateway {
+			err = errors.Join(err, showGateways(out, group.views))
+		} else {
+			err = errors.Join(err, showTable(out, group.views))
+		}
 	}
 	return err
 }
@@ -172,11 +188,28 @@ func showTable(out io.Writer, views []view) error {
 		fmt.Fprintf(table, "%s: %s\n", strings.Join(refusing[reason], " "), reason)
 	}
 	for _, v := range views {
+		if len(v.Gateways) > 0 {
+			fmt.Fprintf(table, "%s: its gateways are %s\n", v.Name, strings.Join(v.Gateways, ", "))
+		}
 		if v.DiskTrouble != "" {
 			fmt.Fprintf(table, "%s: its disk is %s\n", v.Name, v.DiskTrouble)
 		}
 		if len(v.DamagedFiles) > 0 {
 			fmt.Fprintf(table, "%s: it does not use %s as it is on disk; its log says why, and what to do\n", v.Name, strings.Join(v.DamagedFiles, ", "))
+		}
+	}
+	return table.Flush()
+}
+
+func showGateways(out io.Writer, views []view) error {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "GATEWAY\tSTATE\tGROUP\tREPLICA\tROUND TRIP\tMOVES\tCONNECTIONS\tWATCHES")
+	for _, v := range views {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d ms\t%d\t%d\t%d\n", v.Name, v.State, cmp.Or(v.Group, "-"), cmp.Or(v.Replica, "-"), v.RoundTrip, v.Moves, v.Connections, v.Watches)
+	}
+	for _, v := range views {
+		if v.Reason != "" {
+			fmt.Fprintf(table, "%s: %s\n", v.Name, v.Reason)
 		}
 	}
 	return table.Flush()

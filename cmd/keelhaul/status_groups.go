@@ -83,6 +83,8 @@ func surveyAddresses(ctx context.Context, addresses []string) (groups []groupVie
 		replicas = append(replicas, config.Replica{Name: address, Addresses: config.Addresses{HTTP: address}})
 	}
 	views := survey(ctx, replicas)
+	gateways := slices.DeleteFunc(slices.Clone(views), func(v view) bool { return !v.Gateway })
+	views = slices.DeleteFunc(views, func(v view) bool { return v.Gateway })
 	var silent []view
 	for _, v := range views {
 		if v.err != nil {
@@ -100,6 +102,9 @@ func surveyAddresses(ctx context.Context, addresses []string) (groups []groupVie
 		groups[0].views = views
 	case len(silent) > 0:
 		groups = append(groups, groupView{"of no known group", silent})
+	}
+	if len(gateways) > 0 {
+		groups = append(groups, groupView{"gateways", gateways})
 	}
 	return groups
 }

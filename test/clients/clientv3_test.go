@@ -14,12 +14,14 @@ import (
 )
 
 // TestConcurrencyRecipes has a client on each replica contend with the others.
-func TestConcurrencyRecipes(t *testing.T) {
+func TestConcurrencyRecipes(t *testing.T) { eachWay(t, concurrencyRecipes) }
+
+func concurrencyRecipes(t *testing.T, endpoints []string) {
 	const rounds = 10
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	var sessions []*concurrency.Session
-	for _, endpoint := range startGroup(t).Endpoints() {
+	for _, endpoint := range endpoints {
 		client, err := clientv3.New(clientv3.Config{Endpoints: []string{endpoint}})
 		check(t, err)
 		defer client.Close()

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -59,6 +60,22 @@ func startGroup(t *testing.T) *cluster.Group {
 	})
 	awaitServing(t, g)
 	return g
+}
+
+// eachWay runs a test against a group's replicas, and then through three gateways to another.
+func eachWay(t *testing.T, test func(t *testing.T, endpoints []string)) {
+	t.Run("replicas", func(t *testing.T) { test(t, startGroup(t).Endpoints()) })
+	t.Run("gateways", func(t *testing.T) {
+		g := startGroup(t)
+		var endpoints []string
+		for i := range 3 {
+			gateway, err := g.StartGateway(fmt.Sprint("gw", i+1))
+			check(t, err)
+			check(t, gateway.AwaitServing(patience))
+			endpoints = append(endpoints, gateway.Endpoint)
+		}
+		test(t, slices.Repeat(endpoints, replicas/3))
+	})
 }
 
 func awaitServing(t *testing.T, g *cluster.Group) {

@@ -13,12 +13,16 @@ import (
 )
 
 func TestNodeEtcd3(t *testing.T) {
-	t.Log(run(t, "node", append([]string{"node/etcd3.mjs"}, startGroup(t).Endpoints()...)...))
+	eachWay(t, func(t *testing.T, endpoints []string) {
+		t.Log(run(t, "node", append([]string{"node/etcd3.mjs"}, endpoints...)...))
+	})
 }
 
 func TestPythonEtcd3gw(t *testing.T) {
-	// Debian's modules are installed only for Debian's Python.
-	t.Log(run(t, "/usr/bin/python3", append([]string{"python/gateway.py"}, startGroup(t).Endpoints()...)...))
+	eachWay(t, func(t *testing.T, endpoints []string) {
+		// Debian's modules are installed only for Debian's Python.
+		t.Log(run(t, "/usr/bin/python3", append([]string{"python/gateway.py"}, endpoints...)...))
+	})
 }
 
 func TestPrometheus(t *testing.T) {

@@ -4,9 +4,11 @@ package controllers
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
 	"io"
 	"net"
+	"regexp"
 	"slices"
 	"strconv"
 	"sync"
@@ -32,10 +34,23 @@ func stage(t *testing.T, secure bool, story func(*scene, *driver)) {
 		t.Run(language, func(t *testing.T) {
 			t.Parallel()
 			s := &scene{T: t, group: startGroup(t, 1, secure), language: language}
-			s.network = startNetwork(t, s.Endpoints()[0])
+			s.network = startNetwork(t, s.entrance())
 			story(s, s.connect("client", patience))
 		})
 	}
+}
+
+var throughGateway = flag.String("through-gateway", "c-armhf", "a pattern of the languages whose clients come by a gateway")
+
+// entrance is where the relays lead. By default the second build of the C library takes the way through a gateway.
+func (s *scene) entrance() string {
+	if !regexp.MustCompile(*throughGateway).MatchString(s.language) {
+		return s.Endpoints()[0]
+	}
+	gateway, err := s.StartGateway("gw")
+	check(s.T, err)
+	check(s.T, gateway.AwaitServing(patience))
+	return gateway.Endpoint
 }
 
 // driver is a client, by way of the commands in doc.go.

@@ -18,8 +18,10 @@ var (
 	seed     = flag.Uint64("seed", 1, "decides the requests")
 )
 
-func TestSameAsEtcd(t *testing.T) {
-	r := newRun(*seed, dial(t, startEtcd(t)), dial(t, startKeelhaul(t)))
+func TestSameAsEtcd(t *testing.T) { eachWay(t, sameAsEtcd) }
+
+func sameAsEtcd(t *testing.T, addresses []string) {
+	r := newRun(*seed, dial(t, startEtcd(t)), dial(t, addresses))
 	if err := r.play(*requests); err != nil {
 		t.Fatalf("seed %d, %v", *seed, err)
 	}

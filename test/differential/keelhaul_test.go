@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -26,6 +27,25 @@ func startKeelhaul(t *testing.T) (addresses []string) {
 	if *inProcess {
 		return startInProcess(t)
 	}
+	return startProcesses(t, 0)
+}
+
+// eachWay runs a test against the replicas, and beside that through two gateways.
+func eachWay(t *testing.T, test func(t *testing.T, addresses []string)) {
+	t.Run("replicas", func(t *testing.T) {
+		t.Parallel()
+		test(t, startKeelhaul(t))
+	})
+	if !*inProcess {
+		t.Run("gateways", func(t *testing.T) {
+			t.Parallel()
+			test(t, startProcesses(t, 2))
+		})
+	}
+}
+
+// startProcesses returns the gateways' addresses, if there are any.
+func startProcesses(t *testing.T, gateways int) (addresses []string) {
 	const replicas = 3
 	directory := t.TempDir()
 	program := filepath.Join(directory, "keelhaul")
@@ -36,17 +56,24 @@ func startKeelhaul(t *testing.T) (addresses []string) {
 	base, claim, err := cluster.ClaimPorts()
 	must(t, err)
 	t.Cleanup(func() { claim.Close() })
-	up := exec.CommandContext(t.Context(), program, "up",
-		"--dir", filepath.Join(directory, "group"), "--replicas", fmt.Sprint(replicas), "--base-port", fmt.Sprint(base))
-	up.Stdout, up.Stderr = t.Output(), t.Output()
-	up.Cancel = func() error { return up.Process.Signal(os.Interrupt) }
-	up.WaitDelay = patience
-	must(t, up.Start())
-	t.Cleanup(func() { up.Wait() })
-
+	start := func(arguments ...string) {
+		process := exec.CommandContext(t.Context(), program, arguments...)
+		process.Stdout, process.Stderr = t.Output(), t.Output()
+		process.Cancel = func() error { return process.Process.Signal(os.Interrupt) }
+		process.WaitDelay = patience
+		must(t, process.Start())
+		t.Cleanup(func() { process.Wait() })
+	}
+	start("up", "--dir", filepath.Join(directory, "group"), "--replicas", fmt.Sprint(replicas), "--base-port", fmt.Sprint(base))
 	for seat := range replicas {
 		addresses = append(addresses, fmt.Sprintf("127.0.0.1:%d", base+10*seat))
 		awaitHealth(t, addresses[seat])
+	}
+	endpoints := strings.Join(addresses, ",")
+	for i := range gateways {
+		addresses = append(addresses[:i], fmt.Sprintf("127.0.0.1:%d", base+120+10*i))
+		start("gateway", "--listen", addresses[i], "--endpoints", endpoints)
+		awaitHealth(t, addresses[i])
 	}
 	return addresses
 }

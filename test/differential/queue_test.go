@@ -16,8 +16,10 @@ import (
 var nonce = regexp.MustCompile(`-[0-9a-f]{16}$`)
 
 // Locks and elections block, so they are compared by a script.
-func TestLocksAndElectionsAsInEtcd(t *testing.T) {
-	want, got := contend(t, dial(t, startEtcd(t))), contend(t, dial(t, startKeelhaul(t)))
+func TestLocksAndElectionsAsInEtcd(t *testing.T) { eachWay(t, locksAndElectionsAsInEtcd) }
+
+func locksAndElectionsAsInEtcd(t *testing.T, addresses []string) {
+	want, got := contend(t, dial(t, startEtcd(t))), contend(t, dial(t, addresses))
 	for i := range want {
 		if !want[i].equal(got[i]) {
 			t.Errorf("step %d\n    etcd: %v\nkeelhaul: %v", i, want[i], got[i])

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -47,6 +48,24 @@ type group struct {
 	*cluster.Group
 	t    *testing.T
 	logs string
+	// through, if set, is the gateway that clients reach in place of each of nine replicas.
+	through *cluster.Gateway
+}
+
+func (g *group) Endpoints() []string {
+	if g.through != nil {
+		return slices.Repeat([]string{g.through.Endpoint}, 9)
+	}
+	return g.Group.Endpoints()
+}
+
+// behind starts a gateway, and returns the group as that gateway's clients see it.
+func (g *group) behind(name string, rights ...string) *group {
+	seen := *g
+	if seen.through = must(g.StartGateway(name, rights...)); seen.through.AwaitServing(patience) != nil {
+		g.t.Fatal(seen.through.AwaitServing(0))
+	}
+	return &seen
 }
 
 func startGroup(t *testing.T, replicas int, tls bool) *group {

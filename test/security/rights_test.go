@@ -51,15 +51,36 @@ type scene struct {
 
 func TestEachWayIn(t *testing.T) {
 	t.Setenv("KEELHAUL_PROFILE", "1")
-	g := startGroup(t, 9, true)
-	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
-	defer cancel()
+	s := newScene(t, startGroup(t, 9, true))
+	s.asAClient(t)
+	t.Run("as a peer", s.asPeer)
+	t.Run("the HTTP port and the logs", s.site)
+	t.Run("a replica's files", s.replicaFiles)
+}
+
+func TestEachWayInThroughAGateway(t *testing.T) {
+	newScene(t, startGroup(t, 3, true).behind("gw")).asAClient(t)
+}
+
+// newScene checks at the test's end that Bob has lost nothing.
+func newScene(t *testing.T, g *group) *scene {
+	ctx, cancel := context.WithTimeout(context.Background(), 3*patience)
 	s := &scene{group: g, ctx: ctx, admin: g.identity("client")}
 	s.alice, s.bob = g.issue("alice", "--write", "a/", "--read", "public/"), g.issue("bob", "--write", "b/")
 	s.lease = must(s.bob.etcd.Grant(ctx, 600)).ID
 	written := must(s.bob.etcd.Put(ctx, secretKey, secretValue, clientv3.WithLease(s.lease)))
 	must(s.admin.etcd.Put(ctx, "public/tariff", "7"))
+	t.Cleanup(func() {
+		defer cancel()
+		got := must(s.bob.etcd.Get(ctx, "b/", clientv3.WithPrefix()))
+		if len(got.Kvs) != 1 || got.Kvs[0].ModRevision != written.Header.Revision || got.Header.RaftTerm != 1 {
+			t.Errorf("Bob is left with %v", got)
+		}
+	})
+	return s
+}
 
+func (s *scene) asAClient(t *testing.T) {
 	t.Run("her own", s.ownKeys)
 	t.Run("keys", s.keys)
 	t.Run("transactions", s.transactions)
@@ -69,19 +90,11 @@ func TestEachWayIn(t *testing.T) {
 	t.Run("locks and elections", s.queues)
 	t.Run("maintenance", s.maintenance)
 	t.Run("odd encodings", s.encodings)
-	t.Run("the gateway", s.gateway)
+	t.Run("etcd's JSON", s.gateway)
 	t.Run("the HTTP API", s.httpAPI)
 	t.Run("the command line", s.commandLine)
 	t.Run("without a client's certificate", s.strangers)
-	t.Run("as a peer", s.asPeer)
 	t.Run("made-up stamps", s.stamps)
-	t.Run("the HTTP port and the logs", s.site)
-	t.Run("a replica's files", s.replicaFiles)
-
-	got := must(s.bob.etcd.Get(ctx, "b/", clientv3.WithPrefix()))
-	if len(got.Kvs) != 1 || got.Kvs[0].ModRevision != written.Header.Revision || got.Header.RaftTerm != 1 {
-		t.Errorf("Bob is left with %v", got)
-	}
 }
 
 func (s *scene) ownKeys(t *testing.T) {

@@ -10,8 +10,9 @@ import (
 )
 
 // Kill sends SIGKILL to a replica's processes, and returns when they are gone.
-func (g *Group) Kill(seat int) (restart func()) {
-	s := g.seats[seat]
+func (g *Group) Kill(seat int) (restart func()) { return g.kill(g.seats[seat]) }
+
+func (g *Group) kill(s *seat) (restart func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.note("kill")

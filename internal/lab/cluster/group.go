@@ -63,7 +63,9 @@ type Group struct {
 	noRunDir bool // the server is too old to know --run-dir
 	dir      string
 	claim    net.Listener // on the group's ports
+	base     int
 	seats    []*seat
+	gateways []*Gateway
 	valves   [protocol.MaxSeats][protocol.MaxSeats]valve // by sender, then receiver
 	life     context.Context
 	stop     context.CancelFunc
@@ -90,11 +92,10 @@ func Start(options Options) (_ *Group, err error) {
 			return nil, err
 		}
 	}
-	var base int
-	if base, g.claim, err = ClaimPorts(); err != nil {
+	if g.base, g.claim, err = ClaimPorts(); err != nil {
 		return nil, err
 	}
-	args := []string{"init", "--dir", g.dir, "--replicas", strconv.Itoa(options.Replicas), "--base-port", strconv.Itoa(base)}
+	args := []string{"init", "--dir", g.dir, "--replicas", strconv.Itoa(options.Replicas), "--base-port", strconv.Itoa(g.base)}
 	if options.TLS {
 		args = append(args, "--secure-clients")
 	} else if options.Hosts != nil {
@@ -225,6 +226,12 @@ func (g *Group) Close() {
 		if s.log != nil {
 			g.Kill(i)
 			s.log.Close()
+		}
+	}
+	for _, gateway := range g.gateways {
+		if gateway.seat.log != nil {
+			gateway.Kill()
+			gateway.seat.log.Close()
 		}
 	}
 	g.removeDisks()

@@ -20,6 +20,8 @@ type seat struct {
 	log    *os.File
 	disk   *disk // nil unless capped
 	link   *link // likewise
+	// arguments are set for a gateway, which has no configuration.
+	arguments []string
 
 	mutex sync.Mutex
 	group int // of its processes; 0 while it is down
@@ -59,7 +61,10 @@ func (s *seat) each(do func(process)) {
 	}
 }
 
-func (g *Group) launch(s *seat) error {
+func (g *Group) commandLine(s *seat) []string {
+	if s.arguments != nil {
+		return s.arguments
+	}
 	args := []string{g.options.Binary, "serve", "--config", s.path}
 	if !g.noRunDir {
 		args = append(args, "--run-dir", s.RunDir)
@@ -73,6 +78,11 @@ func (g *Group) launch(s *seat) error {
 	if s.disk != nil {
 		args = s.disk.confine(args)
 	}
+	return args
+}
+
+func (g *Group) launch(s *seat) error {
+	args := g.commandLine(s)
 	serve := exec.Command(args[0], args[1:]...)
 	serve.Stdout, serve.Stderr, serve.SysProcAttr = s, s, supervisor.EndsWithParent()
 	serve.SysProcAttr.Setpgid = true

@@ -130,7 +130,7 @@ function card({ name, host, status: s }, head) {
     repairing: () => [small(`${bytes(s.fetched)} fetched; the state is ${bytes(head.state_bytes)}`), bar(s.fetched, head.state_bytes)],
     "catching-up": () => [small(s.position ? `${number(Math.max(head.position - s.position, 0))} behind` : "loading its state")],
     // A replica says this only of a state that a majority has signed.
-    serving: () => [small(`agrees${lag}`), small(plural(s.connections, "connection"))],
+    serving: () => [small(`agrees${lag}`), small(plural(s.connections, "connection") + (s.gateways ? `, ${plural(s.gateways.length, "gateway")}` : ""))],
     doubt: () => [small(`waits for ${list(s.absent ?? [])}`)],
     isolated: () => [small(`cannot hear ${list(s.absent ?? [], "disjunction")}`)],
   }[s.state]?.() ?? [small(`position ${number(s.position)}`)];

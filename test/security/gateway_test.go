@@ -1,0 +1,234 @@
+package security
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/sieve"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
+	"github.com/keelhaul/keelhaul/internal/lab/cluster"
+)
+
+// A cabinet is a gateway for the names rtu-12-*, and some keys.
+type cabinet struct {
+	*group
+	inside *group
+	ctx    context.Context
+	admin  *identity
+	// near and direct are one controller by either path. Its own rights are wider than the gateway's.
+	near, direct *identity
+}
+
+func TestAGatewayInACabinet(t *testing.T) {
+	g := startGroup(t, 3, true)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
+	defer cancel()
+	c := &cabinet{group: g, ctx: ctx, admin: g.identity("client")}
+	c.inside = g.behind("gw-12", "--gateway-for", "rtu-12-", "--write", "sub/12/", "--read", "setpoints/")
+	c.direct = g.issue("rtu-12-a", "--write", "sub/", "--read", "setpoints/", "--read", "b/")
+	c.near = c.inside.identity("rtu-12-a")
+	must(c.admin.etcd.Put(ctx, secretKey, secretValue))
+
+	t.Run("a client needs both its rights and the gateway's", c.bothRights)
+	t.Run("leases, trails and top name the client", c.names)
+	t.Run("another name is sent away", c.otherName)
+	t.Run("a thief of its key gets no more", c.thief)
+	t.Run("only a gateway may link", c.noGateway)
+	t.Run("a client is revoked", c.revokeClient)
+	t.Run("its keys are renewed and damaged", c.keys)
+	t.Run("it is revoked", c.revokeGateway)
+}
+
+func (c *cabinet) bothRights(t *testing.T) {
+	ctx, etcd := c.ctx, c.near.etcd
+	first := must(c.admin.etcd.Put(ctx, "setpoints/12", "49.9")).Header.Revision
+	must(etcd.Put(ctx, "sub/12/breaker", "open"))
+	if past := <-etcd.Watch(ctx, "setpoints/", clientv3.WithPrefix(), clientv3.WithRev(first)); len(past.Events) != 1 {
+		t.Error("its history has", past)
+	}
+	beyond := <-etcd.Watch(ctx, secretKey)
+	refused(t, denied, map[string]error{
+		"put": errorOf(etcd.Put(ctx, "sub/13/breaker", "open")), "get": errorOf(etcd.Get(ctx, secretKey)), "watch": beyond.Err(),
+		"put with no right of its own": errorOf(etcd.Put(ctx, "setpoints/12", "0")),
+	})
+	// The lease holds a key beyond the gateway's prefixes, which to revoke it there must not delete.
+	lease := must(etcd.Grant(ctx, 600)).ID
+	must(c.direct.etcd.Put(ctx, "sub/13/online", "", clientv3.WithLease(lease)))
+	if keys := must(etcd.TimeToLive(ctx, lease, clientv3.WithAttachedKeys())).Keys; len(keys) > 0 {
+		t.Errorf("it is shown %q", keys)
+	}
+	refused(t, denied, map[string]error{"revoke": errorOf(etcd.Revoke(ctx, lease))})
+	must(c.direct.etcd.Revoke(ctx, lease))
+}
+
+func (c *cabinet) names(t *testing.T) {
+	lease := must(c.near.etcd.Grant(c.ctx, 600)).ID
+	must(c.direct.etcd.KeepAliveOnce(c.ctx, lease))
+	c.issue("rtu-12-b", "--write", "sub/12/")
+	refused(t, notFound, map[string]error{"a neighbour's renewal": errorOf(c.inside.identity("rtu-12-b").etcd.KeepAliveOnce(c.ctx, lease))})
+
+	must(c.admin.output("audit", "enable", "sub/12/"))
+	must(c.near.etcd.Put(c.ctx, "sub/12/tap", "3"))
+	if trail := must(c.admin.output("audit", "sub/12/tap")); !strings.Contains(trail, "rtu-12-a") || !strings.Contains(trail, "127.0.0.1") {
+		t.Error("the trail has", trail)
+	}
+	ctx, stop := context.WithCancel(c.ctx)
+	defer stop()
+	go func() {
+		for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+			c.near.etcd.Get(ctx, "sub/12/tap")
+		}
+	}()
+	eventually(t, func(context.Context) error {
+		return says(errors.New(must(c.admin.output("top", "--for", "300ms"))), "rtu-12-a")
+	})
+}
+
+func (c *cabinet) otherName(t *testing.T) {
+	c.issue("rtu-13-a", "--write", "sub/12/")
+	stranger := c.inside.identity("rtu-13-a")
+	refused(t, "and not for rtu-13-a", map[string]error{
+		"put": stranger.post(c.ctx, "/keelhaul/v1/put", `{"key": "sub/12/x", "value": "1"}`),
+	})
+}
+
+// A link is the protocol of gateways, as a thief would speak it.
+type link struct {
+	v1.Gateways_LinkClient
+	beat    uint64
+	changes []byte
+}
+
+func (c *cabinet) link(name string) *link {
+	return &link{Gateways_LinkClient: must(v1.NewGatewaysClient(c.dial(0, c.identity(name).tls)).Link(c.ctx))}
+}
+
+func (l *link) hear() *v1.Downward {
+	m := must(l.Recv())
+	for _, piece := range m.Changes {
+		l.changes = append(l.changes, piece...)
+	}
+	l.beat = m.Beat
+	return m
+}
+
+// ask tries until it gets a response.
+func (l *link) ask(name string, owner kvapi.Owner, wrapped []byte) (response *v1.Response, _ error) {
+	for began := time.Now(); time.Since(began) < patience; {
+		l.Send(&v1.Upward{Echo: l.beat, Envelopes: []*v1.Envelope{{Id: 1, Name: name, Owner: uint64(owner), Wrapped: wrapped, Life: 3000, Left: 3000}}})
+		m := l.hear()
+		for ; len(m.Outcomes) == 0; m = l.hear() {
+		}
+		if outcome := m.Outcomes[0]; outcome.Fate == v1.Fate_FATE_ANSWERED {
+			response = must(v1.UnwrapResponse(outcome.Wrapped, wrapped))
+			return response, response.Err()
+		} else if strings.Contains(outcome.Reason, "damaged") {
+			return nil, errors.New(outcome.Reason)
+		}
+	}
+	return nil, errors.New("it was never answered")
+}
+
+func (c *cabinet) thief(t *testing.T) {
+	l, everything := c.link("gw-12"), new(sieve.Sieve)
+	everything.Add(sieve.MarkOf("", ""))
+	l.Send(&v1.Upward{Marks: &v1.Marks{Fresh: true, Whole: everything[:], Sum: everything.Sum()}})
+	as := func(name string, request *v1.Request) error {
+		return errorOf(l.ask(name, kvapi.OwnerOf(name).WithAllRights(), v1.WrapRequest(request)))
+	}
+	itself := func(request *v1.Request) (*v1.Response, error) { return l.ask("", 0, v1.WrapRequest(request)) }
+	put := func(key string) *v1.Request {
+		return &v1.Request{Op: &v1.Request_Put{Put: &v1.PutRequest{Key: []byte(key), Value: []byte("the thief's")}}}
+	}
+	read := &v1.Request{Op: &v1.Request_Range{Range: &v1.RangeRequest{Key: []byte(secretKey)}}}
+	revoke := &v1.Request{Op: &v1.Request_LeaseRevoke{LeaseRevoke: &v1.LeaseRevokeRequest{Id: int64(must(c.admin.etcd.Grant(c.ctx, 600)).ID)}}}
+	first := must(c.admin.etcd.Put(c.ctx, "setpoints/12", "50.0")).Header.Revision
+	refused(t, denied, map[string]error{
+		"a name that is not its own":  as("client", put("sub/12/x")),
+		"another prefix":              as("rtu-12-a", put("sub/13/x")),
+		"a prefix that it only reads": as("rtu-12-a", put("setpoints/12")),
+		"a read":                      as("rtu-12-a", read),
+		"maintenance":                 as("rtu-12-a", &v1.Request{Op: &v1.Request_Compact{Compact: &v1.CompactRequest{Revision: first}}}),
+		"all history, as a client":    as("rtu-12-a", &v1.Request{Op: &v1.Request_History{History: &v1.HistoryRequest{Key: []byte{0}, RangeEnd: []byte{0}}}}),
+		"a read of its own":           errorOf(itself(read)),
+		"a write of its own":          errorOf(itself(put("sub/12/x"))),
+		"a forged list":               errorOf(itself(&v1.Request{Op: &v1.Request_Revocations{Revocations: &v1.RevocationsRequest{Replacement: []byte("none")}}})),
+	})
+	refused(t, notFound, map[string]error{"another's lease": as("rtu-12-a", revoke)})
+	refused(t, "damaged", map[string]error{
+		"another's owner": errorOf(l.ask("rtu-12-a", kvapi.OwnerOf("client"), v1.WrapRequest(revoke))),
+		"no owner":        errorOf(l.ask("rtu-12-a", 0, v1.WrapRequest(revoke))),
+		"a label":         errorOf(l.ask("rtu-12-a", kvapi.OwnerOf("rtu-12-a"), kvapi.WithLabel(v1.WrapRequest(put("sub/12/x")), &v1.AuditLabel{Name: []byte("client")}))),
+	})
+
+	must(c.admin.etcd.Put(c.ctx, secretKey, secretValue))
+	must(c.admin.etcd.Put(c.ctx, "setpoints/12", "the last"))
+	history := must(itself(&v1.Request{Op: &v1.Request_History{History: &v1.HistoryRequest{Key: []byte{0}, RangeEnd: []byte{0}, StartRevision: first, PrevKv: true}}}))
+	for !strings.Contains(string(l.changes), "the last") {
+		l.hear()
+	}
+	for what, text := range map[string]string{"history": fmt.Sprint(history), "the feed": string(l.changes)} {
+		if strings.Contains(text, secretKey) || strings.Contains(text, secretValue) || !strings.Contains(text, "the last") {
+			t.Errorf("%s has %q", what, text)
+		}
+	}
+}
+
+func (c *cabinet) noGateway(t *testing.T) {
+	refused(t, "not a gateway's certificate", map[string]error{
+		"a client": errorOf(c.link("rtu-12-a").Recv()), "all rights": errorOf(c.link("client").Recv()),
+		"a judgement": errorOf(v1.NewGatewaysClient(c.dial(0, c.admin.tls)).Judge(c.ctx, new(v1.JudgeRequest))),
+	})
+	refused(t, "cannot be a gateway's host", map[string]error{
+		"a replica's name": errors.New(fmt.Sprint(keelhaul("cert", "issue", "gw-13", "--dir", c.Dir(), "--gateway-for-all", "--all", "--host", "r1.peer.keelhaul.invalid"))),
+	})
+}
+
+func (c *cabinet) revokeClient(t *testing.T) {
+	c.issue("rtu-12-c", "--write", "sub/12/")
+	lost := c.inside.identity("rtu-12-c")
+	must(lost.etcd.Put(c.ctx, "sub/12/c", "1"))
+	c.cert("revoke", "rtu-12-c")
+	time.Sleep(time.Second) // a gateway, like a replica, may take half of that
+	refused(t, "revoked", map[string]error{"put": lost.post(c.ctx, "/keelhaul/v1/put", `{"key": "sub/12/c", "value": "2"}`)})
+}
+
+func (c *cabinet) keys(t *testing.T) {
+	gateway := c.inside.through
+	worker := gateway.Worker()
+	c.cert("renew", "gw-12")
+	time.Sleep(2 * time.Second) // in which it reads its keys again
+	c.cert("revoke", "gw-12", "--old")
+	put := func(ctx context.Context) error { return errorOf(c.near.etcd.Put(ctx, "sub/12/breaker", "closed")) }
+	if eventually(t, put); gateway.Worker() != worker {
+		t.Error("a renewal has cost a restart")
+	}
+	restart := gateway.Kill()
+	if err := os.WriteFile(filepath.Join(c.Dir(), "keys", "gw-12", "client.key"), []byte("rot"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	restart()
+	eventually(t, put)
+}
+
+func (c *cabinet) revokeGateway(t *testing.T) {
+	c.cert("revoke", "gw-12")
+	eventually(t, func(context.Context) error {
+		return says(errors.New(cluster.ReadReason(c.inside.through.Endpoint)), "revoked")
+	})
+	if err := says(c.near.post(c.ctx, "/keelhaul/v1/put", `{"key": "sub/12/late", "value": "1"}`), "error"); err != nil {
+		t.Error(err)
+	}
+	if got := must(c.direct.etcd.Get(c.ctx, "sub/12/late")); got.Count != 0 {
+		t.Error("it has written", got)
+	}
+}
