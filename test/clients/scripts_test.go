@@ -28,8 +28,15 @@ func TestPythonEtcd3gw(t *testing.T) {
 func TestPrometheus(t *testing.T) {
 	g := startGroup(t)
 	var pages strings.Builder
+	gateway, err := g.StartGateway("gw1")
+	check(t, err)
+	check(t, gateway.AwaitServing(patience))
+	ports := []string{gateway.HTTP}
 	for seat := range replicas {
-		reply, err := http.Get("http://" + g.Replica(seat).Listen.HTTP + "/metrics")
+		ports = append(ports, g.Replica(seat).Listen.HTTP)
+	}
+	for _, port := range ports {
+		reply, err := http.Get("http://" + port + "/metrics")
 		check(t, err)
 		promtool := exec.Command("promtool", "check", "metrics")
 		promtool.Stdin = io.TeeReader(reply.Body, &pages)
@@ -42,7 +49,7 @@ func TestPrometheus(t *testing.T) {
 	check(t, err)
 	for _, match := range regexp.MustCompile(`[ (]((?:keelhaul|process)_\w+)`).FindAllStringSubmatch(string(rules), -1) {
 		if !strings.Contains(pages.String(), "# TYPE "+match[1]+" ") {
-			t.Errorf("an alert uses %s, which no replica has", match[1])
+			t.Errorf("an alert uses %s, which no replica or gateway has", match[1])
 		}
 	}
 }

@@ -470,7 +470,7 @@ func (s *scene) stamps(t *testing.T) {
 	}
 	time.Sleep(time.Second) // for a reset to begin, if there were to be one
 	s.awaitServing()
-	for _, endpoint := range s.Endpoints() {
+	for _, endpoint := range s.Group.Endpoints() {
 		if status := cluster.ReadStatus(endpoint); status.Epoch != 1 || status.Resets > 0 {
 			t.Errorf("%s: %+v", endpoint, status)
 		}

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"log"
@@ -13,7 +14,7 @@ import (
 	"time"
 )
 
-const usage = `usage: witness record [-pace D] [-drivers "PROGRAM..."] [-keys DIR [-limited DIR] [-revoked DIR]] HOST:PORT,... > RECORD   (until SIGTERM or Ctrl-C)
+const usage = `usage: witness record [-pace D] [-drivers "PROGRAM..."] [-gateways HOST:PORT,...] [-keys DIR [-limited DIR] [-revoked DIR]] HOST:PORT,... > RECORD   (until SIGTERM or Ctrl-C)
        witness judge [-memory BYTES] FAULTS < RECORD
        witness blind [-injections N] [-port PORT] BIN`
 
@@ -26,6 +27,7 @@ func main() {
 	case "record":
 		pace := flag.Duration("pace", 15*time.Millisecond, "how long each client rests between calls")
 		drivers := flag.String("drivers", "", "also use the clients behind these programs")
+		gateways := flag.String("gateways", "", "have the clients that choose their own replica use these gateways")
 		var keys credentials
 		flag.StringVar(&keys.full, "keys", "", "use TLS, with the directory of a client that has all rights")
 		flag.StringVar(&keys.limited, "limited", "", "also try the rights of a client that may write only "+permitted)
@@ -33,7 +35,7 @@ func main() {
 		flag.CommandLine.Parse(os.Args[2:])
 		ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 		defer stop()
-		if err := record(ctx, strings.Split(flag.Arg(0), ","), strings.Fields(*drivers), *pace, keys, os.Stdout); err != nil {
+		if err := record(ctx, strings.Split(flag.Arg(0), ","), strings.Split(cmp.Or(*gateways, flag.Arg(0)), ","), strings.Fields(*drivers), *pace, keys, os.Stdout); err != nil {
 			log.Fatal(err)
 		}
 	case "judge":

@@ -51,12 +51,13 @@ type recorder struct {
 }
 
 // record runs every client until ctx ends, and then reads back what the group has kept.
-func record(ctx context.Context, endpoints, drivers []string, pace time.Duration, keys credentials, to io.Writer) error {
+// Those that are not tied to a replica use the entrances, which are the endpoints or some of Keelhaul's gateways.
+func record(ctx context.Context, endpoints, entrances, drivers []string, pace time.Duration, keys credentials, to io.Writer) error {
 	out := bufio.NewWriterSize(to, 1<<20)
 	r := &recorder{pace: pace, out: json.NewEncoder(out), delivered: map[string]int64{}, keysUsed: map[string]bool{}, announced: map[client.Stamp]client.Epoch{}}
 	secure := loadTLS(keys.full)
-	stock, own := etcdDoor("etcd", 0, secure, endpoints...), ownDoor("own", secure, endpoints...)
-	roaming := []*door{stock, own, ownDoor("own-2", secure, endpoints...)}
+	stock, own := etcdDoor("etcd", 0, secure, entrances...), ownDoor("own", secure, entrances...)
+	roaming := []*door{stock, own, ownDoor("own-2", secure, entrances...)}
 	var pinned, gateways, plain []*door
 	var campaigns []*gateway
 	for i, endpoint := range endpoints {
@@ -79,11 +80,17 @@ func record(ctx context.Context, endpoints, drivers []string, pace time.Duration
 	watchers := append([]*door{stock, own, gateways[0], plain[len(plain)-1]}, pinned...)
 	var steps []func()
 	for _, program := range drivers {
-		l := library{program, keys.full, endpoints}
+		l := library{program, keys.full, entrances}
 		d, holder := l.door(), l.start(context.Background())
 		produce := r.producer(l.name(), d)
 		watchers = append(watchers, l.door())
 		steps = append(steps, func() { r.workPlainly(d); produce() }, func() { r.holdThrough(l.name(), holder) })
+	}
+	for i := 0; i < len(entrances) && !slices.Equal(entrances, endpoints); i++ {
+		tied, web := etcdDoor(fmt.Sprint("etcd-gw", i+1), 0, secure, entrances[i]), httpDoor(0, newGateway(entrances[i], secure))
+		web.name = fmt.Sprint("http-gw", i+1)
+		watchers, campaigns = append(watchers, tied, web), append(campaigns, newGateway(entrances[i], secure))
+		steps = append(steps, func() { r.work(tied) }, func() { r.swap(tied) }, func() { r.lease(ctx, tied) }, func() { r.workPlainly(web) })
 	}
 	for _, d := range watchers {
 		watches.Go(func() { r.follow(watchCtx, d) })
@@ -122,7 +129,7 @@ func record(ctx context.Context, endpoints, drivers []string, pace time.Duration
 	repeat(pace, func() { r.campaign(ctx, stock, campaigns[rand.N(len(campaigns))]) })
 	repeat(500*time.Millisecond, func() { r.announcements(ctx, own) })
 	for i := range 3 {
-		holder := ownDoor(fmt.Sprint("holder-", i+1), secure, endpoints...)
+		holder := ownDoor(fmt.Sprint("holder-", i+1), secure, entrances...)
 		repeat(pace, func() { r.hold(ctx, holder) })
 	}
 	for name, dir := range map[string]string{limited: keys.limited, revoked: keys.revoked} {

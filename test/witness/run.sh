@@ -17,6 +17,7 @@ scratch=$(mktemp -d)
 GROUP=$scratch/group ENTER="nsenter --net=/run/netns/r"
 source "$here/replica.sh"
 source "$here/operator.sh"
+source "$here/gateways.sh"
 source "${SCENARIOS:-$here/scenarios.sh}"
 SEATS=$ALL
 trap 'crash $ALL; [[ ${capper_PID:-} ]] && kill "$capper_PID" && wait "$capper_PID"; rm -rf "$scratch"' EXIT
@@ -90,6 +91,11 @@ elif [[ ${TLS:-} ]]; then
 	for client in limited revoked; do "$BIN/keelhaul" cert issue $client --dir "$GROUP" --write witness/permitted/ >>"$RUN/operated" || exit; done
 	"$BIN/keelhaul" cert revoke revoked --dir "$GROUP" >>"$RUN/operated" || exit
 fi
+for g in $(seq "${GATEWAYS:-0}"); do
+	[[ ${TLS:-} ]] && { "$BIN/keelhaul" cert issue "gw$g" --dir "$GROUP" --gateway-for-all --all --host 192.0.2.100 >>"$RUN/operated" || exit; }
+	start_gateway "$g"
+	gateways+=${gateways:+,}$(gateway_address "$g")
+done
 read -ra more <<<"${BENCH:-}"
 load=(operate bench --seed 1 --size "${SIZE:-20MB}" --controllers 200 --connections 18 --counters 2000 "${more[@]}")
 "${load[@]}" --load-only >"$RUN/bench.log" 2>&1 || exit
@@ -98,7 +104,7 @@ while :; do "${load[@]}" --rate "${RATE:-1000}" --duration 60s --warm-up 0s; sle
 while sleep 2; do measure; done &
 [[ ${AUDIT:-} ]] && { operate audit enable witness/w/ >>"$RUN/operated" || exit; }
 [[ -d $BIN/drivers ]] && drivers="$BIN/drivers/python $BIN/drivers/c"
-"$BIN/witness" record -pace "${PACE:-15ms}" -drivers "${drivers:-}" "${keys[@]}" "$endpoints" >"$RUN/record" &
+"$BIN/witness" record -pace "${PACE:-15ms}" -drivers "${drivers:-}" -gateways "${gateways:-}" "${keys[@]}" "$endpoints" >"$RUN/record" &
 recorder=$!
 settle 5
 

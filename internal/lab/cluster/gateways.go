@@ -2,15 +2,11 @@ package cluster
 
 import (
 	"fmt"
-	"net"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"syscall"
 	"time"
-
-	"github.com/keelhaul/keelhaul/internal/config"
 )
 
 // Gateways take the ports that no seat can have, ten for each.
@@ -18,8 +14,8 @@ const firstGatewayPort, maxGateways = 120, 8
 
 // A Gateway is a running `keelhaul gateway` of a group's. Like a replica, it is started again if it ends by itself.
 type Gateway struct {
-	// Endpoint is its client address. Its HTTP port is two above.
-	Endpoint string
+	// Endpoint is its client address, and HTTP that of its status.
+	Endpoint, HTTP string
 
 	group *Group
 	seat  *seat
@@ -31,7 +27,8 @@ func (g *Group) StartGateway(name string, rights ...string) (*Gateway, error) {
 	if len(g.gateways) == maxGateways {
 		return nil, fmt.Errorf("a group has ports for %d gateways", maxGateways)
 	}
-	address := net.JoinHostPort("127.0.0.1", strconv.Itoa(g.base+firstGatewayPort+10*len(g.gateways)))
+	port := g.base + firstGatewayPort + 10*len(g.gateways)
+	address := fmt.Sprint("127.0.0.1:", port)
 	arguments := []string{g.options.Binary, "gateway", "--listen", address, "--endpoints", strings.Join(g.Endpoints(), ",")}
 	if g.options.TLS {
 		if len(rights) == 0 {
@@ -42,7 +39,7 @@ func (g *Group) StartGateway(name string, rights ...string) (*Gateway, error) {
 		}
 		arguments = append(arguments, "--keys", filepath.Join(g.dir, "keys", name))
 	}
-	gateway := &Gateway{Endpoint: address, group: g, seat: &seat{Replica: Replica{Config: &config.Config{}}, arguments: arguments}}
+	gateway := &Gateway{Endpoint: address, HTTP: fmt.Sprint("127.0.0.1:", port+2), group: g, seat: &seat{Replica: FindGateway(address), arguments: arguments}}
 	gateway.seat.Name, g.gateways = name, append(g.gateways, gateway)
 	return gateway, g.startSeat(gateway.seat)
 }
@@ -67,13 +64,7 @@ func (w *Gateway) Pause() (resume func()) {
 }
 
 // Worker returns the id of the process that serves, or 0.
-func (w *Gateway) Worker() (pid int) {
-	var all []process
-	w.seat.each(func(p process) { all = append(all, p) })
-	for _, p := range all {
-		if slices.ContainsFunc(all, func(parent process) bool { return parent.pid == p.parent }) {
-			pid = p.pid
-		}
-	}
-	return pid
+func (w *Gateway) Worker() int {
+	_, worker := w.seat.Processes()
+	return worker
 }

@@ -79,6 +79,10 @@ func arguments(pid int) []string {
 
 func (r Replica) servedBy(pid int) bool {
 	args := arguments(pid)
+	if r.gateway != "" {
+		at := slices.Index(args, "--listen")
+		return slices.Contains(args, "gateway") && at >= 0 && at+1 < len(args) && args[at+1] == r.gateway
+	}
 	at := slices.Index(args, "--config")
 	if at < 0 || at+1 == len(args) || !slices.Contains(args, "serve") {
 		return false

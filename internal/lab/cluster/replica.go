@@ -17,6 +17,15 @@ import (
 type Replica struct {
 	*config.Config
 	path string
+	// gateway is set in its place for a gateway, which has only processes. It is the address for clients.
+	gateway string
+}
+
+// FindGateway returns the gateway that was told to listen at an address.
+func FindGateway(address string) Replica {
+	r := Replica{Config: new(config.Config), gateway: address}
+	r.Name = "the gateway " + address
+	return r
 }
 
 // Find returns the replica that a configuration file describes.
@@ -25,7 +34,7 @@ func Find(path string) (Replica, error) { return FindAt(path, "", "") }
 // FindAt is Find for a replica that was given another data directory or mark.
 func FindAt(path, dataDir, mark string) (Replica, error) {
 	c, err := config.LoadAt(path, dataDir, mark)
-	return Replica{c, path}, err
+	return Replica{Config: c, path: path}, err
 }
 
 // HasKeys is false for a replica of another version, whose keys this program cannot read.

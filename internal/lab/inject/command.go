@@ -2,6 +2,7 @@ package inject
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 
@@ -13,7 +14,7 @@ import (
 // Command returns `keelhaul-lab inject`.
 func Command() *cobra.Command {
 	var order Order
-	var config, data, mark, runDir string
+	var config, data, mark, runDir, gateway string
 	about := "Corrupt the memory or the files of a replica on this machine, and print what was done.\n\nFaults:\n"
 	for _, f := range faults {
 		about += fmt.Sprintf("  %-13s %s\n", f.name, f.about)
@@ -29,6 +30,11 @@ func Command() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
 			replica, err := cluster.FindAt(config, data, mark)
+			if gateway != "" {
+				if replica, err = cluster.FindGateway(gateway), nil; args[0] != "memory" && args[0] != "counters" {
+					err = errors.New("a gateway has only memory, so the fault must be memory or counters")
+				}
+			}
 			if err != nil {
 				return err
 			}
@@ -50,6 +56,8 @@ func Command() *cobra.Command {
 	flags.StringVar(&order.Copy, "copy", "", "the directory that save fills and restore reads")
 	flags.Int64Var(&order.At, "at", 0, "for overflow-seal on many replicas at once: forge now, and show it at this Unix time")
 	flags.Uint64Var(&order.Seed, "seed", 0, "fixes every choice (default random)")
-	_ = command.MarkFlagRequired("config")
+	flags.StringVar(&gateway, "gateway", "", "hit the gateway that has this --listen, and not a replica")
+	command.MarkFlagsOneRequired("config", "gateway")
+	command.MarkFlagsMutuallyExclusive("config", "gateway")
 	return command
 }
