@@ -3,7 +3,7 @@ package deploy
 
 import "embed"
 
-// Units has a replica's systemd units, which `keelhaul join` installs where no package has.
+// Units has the systemd units of a replica and a gateway, which `keelhaul join` installs where no package has.
 //
-//go:embed keelhaul@.service keelhaul-last-words@.service
+//go:embed keelhaul@.service keelhaul-last-words@.service keelhaul-gateway@.service
 var Units embed.FS

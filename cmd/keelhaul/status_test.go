@@ -107,3 +107,22 @@ func TestStatusOfDirectoriesHidesNoGroup(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusShowsGatewaysApartAndNeedsEach(t *testing.T) {
+	address := func(status string) string {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, status) }))
+		t.Cleanup(server.Close)
+		return server.URL
+	}
+	replica := address(`{"name":"r1","state":"serving","voters":["r1"],"gateways":["gw-12"]}`)
+	sound := address(`{"name":"gw-12","gateway":true,"state":"serving","replica":"r1","round_trip_ms":600}`)
+	cut := address(`{"name":"gw-13","gateway":true,"state":"waiting","reason":"no replica can be reached"}`)
+	table, err := run("status", "--http", replica+","+sound)
+	if err != nil || !strings.Contains(table, "r1: its gateways are gw-12") || !strings.Contains(table, "600 ms") {
+		t.Errorf("%v:\n%s", err, table)
+	}
+	table, err = run("status", "--http", replica+","+sound+","+cut)
+	if err == nil || err.Error() != "only 1 of 2 gateways are serving" || !strings.Contains(table, "gw-13: no replica can be reached") {
+		t.Errorf("%v:\n%s", err, table)
+	}
+}

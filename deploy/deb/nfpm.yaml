@@ -10,7 +10,8 @@ description: |
   replicated coordination service that heals itself
   Keelhaul keeps leases, setpoints and counters on a group of replicas, speaks
   etcd's v3 API, and recovers by itself from corrupted memory and disks.
-  The package starts nothing: "keelhaul join" installs and starts a replica.
+  The package starts nothing: "keelhaul join" installs and starts a replica
+  or a gateway.
 depends: [passwd] # useradd
 umask: 0o022
 scripts:
@@ -20,6 +21,7 @@ contents:
   - { src: keelhaul, dst: /usr/bin/keelhaul }
   - { src: keelhaul@.service, dst: /lib/systemd/system/keelhaul@.service }
   - { src: keelhaul-last-words@.service, dst: /lib/systemd/system/keelhaul-last-words@.service }
+  - { src: keelhaul-gateway@.service, dst: /lib/systemd/system/keelhaul-gateway@.service }
   - { src: keelhaul-backup@.service, dst: /lib/systemd/system/keelhaul-backup@.service }
   - { src: keelhaul-backup@.timer, dst: /lib/systemd/system/keelhaul-backup@.timer }
   - { src: alerts.yml, dst: /usr/share/keelhaul/alerts.yml }

@@ -19,6 +19,9 @@ import (
 // Its directory is a client's, with a spare copy.
 var gatewayKeyNames = []string{"ca.crt", "client.crt", "client.key"}
 
+// GatewayFiles names all of that directory.
+func GatewayFiles() []string { return append(slices.Clone(gatewayKeyNames), SpareFile) }
+
 // GatewayKeys are the contents of a gateway's keys directory.
 type GatewayKeys struct {
 	rights.Identity

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/config/rights"
 )
 
 const (
@@ -35,10 +36,11 @@ var (
 	fileName = regexp.MustCompile(`^\w[\w.-]*$`)
 )
 
-// Bundle is one seat's files.
+// Bundle is one seat's files, or one gateway's.
 type Bundle struct {
 	// Name is the seat's, such as r3.
-	Name string
+	Name    string
+	Gateway bool
 	// files has the configuration and the credentials, by their paths with slashes.
 	files map[string][]byte
 	mark  []byte
@@ -47,14 +49,23 @@ type Bundle struct {
 	unused seatState
 }
 
-func (b *Bundle) configName() string { return b.Name + ".toml" }
-func (b *Bundle) markName() string   { return b.Name + ".mark" }
-func (b *Bundle) keysName() string   { return "keys/" + b.Name }
+func (b *Bundle) configName() string {
+	if b.Gateway {
+		return b.Name + gatewaySuffix
+	}
+	return b.Name + ".toml"
+}
+
+func (b *Bundle) markName() string { return b.Name + ".mark" }
+func (b *Bundle) keysName() string { return "keys/" + b.Name }
 
 // Founds reports whether the bundle has a mark that may still be used.
 func (b *Bundle) Founds(now time.Time) bool {
 	return b.mark != nil && now.Sub(b.made).Abs() < markKeeps
 }
+
+// IsSeat reports whether a name is one that a replica could have.
+func IsSeat(name string) bool { return seatName.MatchString(name) }
 
 // Collect reads a seat's files from a group's directory. It takes the mark only if
 // that and the data are still what format writes, so never the mark of a replica that has run there.
@@ -150,7 +161,9 @@ func Read(from io.Reader) (*Bundle, error) {
 		name := path.Clean(header.Name)
 		b.files[name] = content
 		if seat, found := strings.CutSuffix(name, ".toml"); found && seatName.MatchString(seat) {
-			b.Name = seat
+			b.Name, b.Gateway = seat, false
+		} else if gateway, found := strings.CutSuffix(name, gatewaySuffix); found && rights.CheckName(gateway) == nil {
+			b.Name, b.Gateway = gateway, true
 		} else if strings.HasSuffix(name, ".mark") {
 			b.made = header.ModTime
 		}
@@ -158,11 +171,13 @@ func Read(from io.Reader) (*Bundle, error) {
 	if b.Name == "" {
 		return nil, errors.New("this is not a whole bundle, as `keelhaul bundle` writes them: it has no configuration")
 	}
-	b.mark = b.files[b.markName()]
-	delete(b.files, b.markName())
+	if !b.Gateway {
+		b.mark = b.files[b.markName()]
+		delete(b.files, b.markName())
+	}
 	for name := range b.files {
 		if name != b.configName() && (path.Dir(name) != b.keysName() || !fileName.MatchString(path.Base(name))) {
-			return nil, fmt.Errorf("the bundle has %q, which is no part of the seat %s", name, b.Name)
+			return nil, fmt.Errorf("the bundle has %q, which is no part of %s", name, b.Name)
 		}
 	}
 	return b, nil

@@ -14,6 +14,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/deploy"
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/config/rights"
 	"github.com/keelhaul/keelhaul/internal/server"
 	"github.com/keelhaul/keelhaul/internal/server/supervisor"
 )
@@ -273,5 +274,28 @@ func TestAMarksWeekCountsFromInit(t *testing.T) {
 	}
 	if b := must(unpack(pack(dir, "r2"))); !b.Founds(today) || b.Founds(today.Add(time.Hour)) {
 		t.Error("the mark does not keep for just the rest of its week")
+	}
+}
+
+func TestAGatewayArrivesWhereItsUnitLooksForIt(t *testing.T) {
+	dir, m := newGroup(t), newMachine(t)
+	must(must(config.OpenAuthority(dir)).Issue(rights.Identity{Name: "gw-12", Read: []string{"setpoints/"}, For: []string{"rtu-12-"}}, "10.12.0.1"))
+	var packed bytes.Buffer
+	must(0, must(CollectGateway(dir, "gw-12", []string{"--listen", ":2379"}, today)).Write(&packed))
+	b := must(unpack(packed.Bytes()))
+	if must(m.Place(b, today)) || !m.lacks(dataDir) || bytes.Contains(packed.Bytes(), must(os.ReadFile(dir+"/keys/r1/secret"))) {
+		t.Error("it has been given a seat's files")
+	}
+	unit := strings.ReplaceAll(string(must(deploy.Units.ReadFile(strings.Replace(b.Unit(), "gw-12", ".service", 1)))), "%i", "gw-12")
+	_, file, _ := strings.Cut(unit, "EnvironmentFile=")
+	options := strings.TrimPrefix(string(must(os.ReadFile(m.Root+strings.Fields(file)[0]))), "OPTIONS=")
+	if !strings.Contains(strings.Replace(unit, "$OPTIONS\n", options, 1), "ExecStart="+b.Command()+"\n") {
+		t.Errorf("the unit, with %q, does not run %q", options, b.Command())
+	}
+	if keys := must(config.LoadGatewayKeys(m.Root + strings.Fields(b.Command())[3])); keys.Name != "gw-12" || keys.Damage != nil {
+		t.Errorf("it has %s's keys: %v", keys.Name, keys.Damage)
+	}
+	if _, err := CollectGateway(dir, "client", nil, today); err == nil || !strings.Contains(err.Error(), "no gateway") {
+		t.Error("a client's keys:", err)
 	}
 }

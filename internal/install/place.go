@@ -42,7 +42,12 @@ func (b *Bundle) Check() error {
 	if err := (Machine{scratch, os.Getuid(), os.Getgid()}).placeFiles(b); err != nil {
 		return err
 	}
-	if _, err := b.load(filepath.Join(scratch, configDir)); err != nil {
+	if b.Gateway {
+		err = b.checkGateway(filepath.Join(scratch, configDir))
+	} else {
+		_, err = b.load(filepath.Join(scratch, configDir))
+	}
+	if err != nil {
 		return fmt.Errorf("the bundle is not sound; make it again: %w", err)
 	}
 	return nil
@@ -56,9 +61,12 @@ func (m Machine) Place(b *Bundle, now time.Time) (founds bool, err error) {
 		if found, err := os.ReadFile(path); err == nil && filepath.Base(path) == config.ManifestFile {
 			b.files[name] = found // either may be the later, and the replica gets the latest from its peers
 		} else if err == nil && !bytes.Equal(found, content) {
-			return false, fmt.Errorf("%s is there already, and differs from the bundle's; to replace it, stop the replica and remove %s and %s from %s",
-				path, b.configName(), b.keysName(), configDir)
+			return false, fmt.Errorf("%s is there already, and differs from the bundle's; to replace it, stop %s and remove %s and %s from %s",
+				path, b.Unit(), b.configName(), b.keysName(), configDir)
 		}
+	}
+	if b.Gateway {
+		return false, m.placeFiles(b)
 	}
 	for _, dir := range []string{markDir, dataDir, filepath.Join(dataDir, b.Name)} {
 		if err := m.makeDir(dir, 0o700, m.User); err != nil {

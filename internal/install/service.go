@@ -65,12 +65,12 @@ func (m Machine) placeUnit(unitFile string) error {
 	return Machine{Root: m.Root, Group: unchanged}.write(filepath.Join("/etc/systemd/system", unitFile), unit, 0o644, unchanged)
 }
 
-// Start has systemd start a seat's replica, now and at every boot.
-func Start(name string) error {
+// Start has systemd start a unit, now and at every boot.
+func Start(unit string) error {
 	if err := run("systemctl", "daemon-reload"); err != nil {
 		return err
 	}
-	return run("systemctl", "enable", "--now", "keelhaul@"+name)
+	return run("systemctl", "enable", "--now", unit)
 }
 
 // ServeCommand is what a service manager other than systemd must keep running.

@@ -280,7 +280,14 @@ func TestKnownBugAClientTrustsARevokedReplica(t *testing.T) {
 }
 
 func TestASealFromBeforeAChangeOfKeysStillExposesARollback(t *testing.T) {
-	g := startGroup(t, 3, true)
+	sealExposesARollback(t, startGroup(t, 3, true))
+}
+
+func TestASealExposesARollbackThroughAGateway(t *testing.T) {
+	sealExposesARollback(t, startGroup(t, 3, true).behind("gw"))
+}
+
+func sealExposesARollback(t *testing.T, g *group) {
 	meter := g.issue("meter", "--write", "m/")
 	must(meter.own.Put(t.Context(), "m/breaker", []byte("closed")))
 	eachDisk := func(do func(dir string)) {

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/corrupt"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/sieve"
@@ -136,6 +137,26 @@ func TestWatchesWaitOutABlackoutButNotForEver(t *testing.T) {
 		blackout(31 * time.Second)
 		if _, err := w.seen(); !errors.Is(err, watch.ErrNotServing) {
 			t.Error("the watch is left with", err)
+		}
+	})
+}
+
+// The last writes before a blackout often lie in its gap, and the feed has passed them for every watch.
+func TestABlackoutEndsOnlyTheWatchesThatHeardOfItsGap(t *testing.T) {
+	story(t, 1, func(r *rig) {
+		g := r.gateway()
+		r.must(do(g, put("earlier", "")).err)
+		quiet, told := g.watch("n", ""), g.watch("last", "")
+		r.must(errors.Join(do(g, put("other", "")).err, do(g, put("last", "1")).err))
+		r.sees(time.Second, told, "1")
+		r.replicas[0].kill()
+		r.must(do(r.Backend, add("n")).err)
+		r.RollCall(3)
+		r.replicas[0].dead.Store(false)
+		r.must(do(r.Backend, add("n")).err)
+		r.sees(time.Second, quiet, "1", "2")
+		if _, err := told.seen(); err != pb.Error_ERROR_COMPACTED {
+			t.Error("a watch that has had a change from the gap is left with", err)
 		}
 	})
 }
