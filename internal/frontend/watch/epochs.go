@@ -92,15 +92,29 @@ func (b *Broker) enter(e *epochGaps, index, compacted int64) {
 			if w.compacted != 0 {
 				continue
 			}
+			next := w.rewound(e.gaps, before)
 			// An epoch of zero is a broker's that has started over, and has ended its streams.
-			if again, ok := e.gaps.Resume(min(w.next, reached+1), before, e.epoch); !ok || before == 0 {
+			if again, ok := e.gaps.Resume(min(next, reached+1), before, e.epoch); !ok || before == 0 {
 				w.compact(max(again, compacted, 1))
 				continue
 			}
 			w.pages = nil
-			w.oweHistory(w.next, index+1)
+			w.oweHistory(next, index+1)
 		}
 	}
+}
+
+func (s *Stream) tell() { s.told, s.toldSum = s.broker.index, checksumOf(s.broker.index, 1) }
+
+// rewound returns the revision from which a watcher goes on after an epoch. The feed may have taken it into the
+// gap without a word to its client, which has then seen nothing there.
+func (w *watcher) rewound(gaps kvapi.Gaps, after uint64) int64 {
+	for _, g := range gaps {
+		if s := w.stream; g.PreviousEpoch == after && s.toldSum == checksumOf(s.told, 1) && max(s.told, w.spec.StartRevision-1) <= g.Kept {
+			return min(w.next, g.Kept+1)
+		}
+	}
+	return w.next
 }
 
 // Named takes note of a revision that a client has seen, in a request that the group answered in an epoch, or in an unknown

@@ -111,6 +111,9 @@ func (s *Stream) take() (b batch, room bool) {
 		}
 	}
 	b.epoch, b.index, b.reports = s.broker.epoch, s.broker.index, s.reports()
+	if len(b.deliveries)+len(b.reports) > 0 {
+		s.tell()
+	}
 	return b, true
 }
 
