@@ -23,7 +23,7 @@ SEATS=$ALL
 trap 'crash $ALL; [[ ${capper_PID:-} ]] && kill "$capper_PID" && wait "$capper_PID"; rm -rf "$scratch"' EXIT
 
 mount -t tmpfs none /run
-ip link add hub type bridge && ip address add 192.0.2.100/24 dev hub && ip link set hub up || exit
+ip link add hub type bridge && ip address add 192.0.2.100/24 dev hub && ip link set hub up && ip link set lo up || exit
 for n in $ALL; do
 	ip netns add "r$n"
 	ip link add "r$n" master hub up type veth peer name eth0 netns "r$n"
