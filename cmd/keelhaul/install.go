@@ -172,11 +172,12 @@ func join(out io.Writer, bundle *install.Bundle, start bool) error {
 	if err != nil {
 		return err
 	}
-	if bundle.Gateway {
+	switch {
+	case bundle.Gateway:
 		fmt.Fprintf(out, "Installed the gateway %s.\n", bundle.Name)
-	} else if founds {
+	case founds:
 		fmt.Fprintf(out, "Installed %s, as a founder of its group.\n", bundle.Name)
-	} else {
+	default:
 		fmt.Fprintf(out, "Installed %s. It will fetch what it lacks from the others before it votes.\n", bundle.Name)
 	}
 	if !machine.HasSystemd() {

@@ -121,6 +121,9 @@ func (g *gateway) serveClients(ctx context.Context, clients net.Listener, web ne
 		Backend: b, Access: g.access, TLS: g.keys.toClients(), Refused: g.reportRefusal,
 		APIs: []listener.API{etcd, nativeapi.New(b, broker)}, Admit: etcd.Admit, Latency: b.Latency, Unread: b.NoteUnread,
 		HTTP: httpapi.New(b, broker, b.Shed).Before(etcd.JSON()),
+		Full: func() {
+			g.warn("full", "has no room for more clients, so it refuses new connections", "connections", g.access.Held().Connections)
+		},
 		Hung: func(connections int) {
 			g.warn("hung", "ended connections whose calls went unanswered, so that their clients reconnect", "connections", connections)
 		},
