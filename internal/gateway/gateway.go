@@ -116,6 +116,7 @@ func (g *gateway) serveClients(ctx context.Context, clients net.Listener, web ne
 	b := g.backend
 	broker := watch.NewBroker(b)
 	defer broker.Close()
+	broker.OnLostRevision = b.ReportLost
 	etcd := etcdapi.New(b, broker, b.Shed)
 	port := listener.New(listener.Config{
 		Backend: b, Access: g.access, TLS: g.keys.toClients(), Refused: g.reportRefusal,

@@ -95,7 +95,10 @@ type Upward struct {
 	// The ids of writes whose clients have left since.
 	Withdrawn []uint64 `protobuf:"varint,5,rep,packed,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	// Seals to Present.
-	Seals         [][]byte `protobuf:"bytes,6,rep,name=seals,proto3" json:"seals,omitempty"`
+	Seals [][]byte `protobuf:"bytes,6,rep,name=seals,proto3" json:"seals,omitempty"`
+	// The latest seals that earlier links have brought, with a link's first marks. The replica
+	// takes nothing more until it has judged them, and ends the link if the group has gone back.
+	Shown         *JudgeRequest `protobuf:"bytes,7,opt,name=shown,proto3" json:"shown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -168,6 +171,13 @@ func (x *Upward) GetWithdrawn() []uint64 {
 func (x *Upward) GetSeals() [][]byte {
 	if x != nil {
 		return x.Seals
+	}
+	return nil
+}
+
+func (x *Upward) GetShown() *JudgeRequest {
+	if x != nil {
+		return x.Shown
 	}
 	return nil
 }
@@ -830,14 +840,15 @@ var File_keelhaul_v1_gateway_proto protoreflect.FileDescriptor
 
 const file_keelhaul_v1_gateway_proto_rawDesc = "" +
 	"\n" +
-	"\x19keelhaul/v1/gateway.proto\x12\vkeelhaul.v1\"\xc3\x01\n" +
+	"\x19keelhaul/v1/gateway.proto\x12\vkeelhaul.v1\"\xf4\x01\n" +
 	"\x06Upward\x12(\n" +
 	"\x05marks\x18\x01 \x01(\v2\x12.keelhaul.v1.MarksR\x05marks\x123\n" +
 	"\tenvelopes\x18\x02 \x03(\v2\x15.keelhaul.v1.EnvelopeR\tenvelopes\x12\x12\n" +
 	"\x04echo\x18\x03 \x01(\x04R\x04echo\x12\x12\n" +
 	"\x04sent\x18\x04 \x01(\x04R\x04sent\x12\x1c\n" +
 	"\twithdrawn\x18\x05 \x03(\x04R\twithdrawn\x12\x14\n" +
-	"\x05seals\x18\x06 \x03(\fR\x05seals\"\xc6\x01\n" +
+	"\x05seals\x18\x06 \x03(\fR\x05seals\x12/\n" +
+	"\x05shown\x18\a \x01(\v2\x19.keelhaul.v1.JudgeRequestR\x05shown\"\xc6\x01\n" +
 	"\bEnvelope\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awrapped\x18\x02 \x01(\fR\awrapped\x12\x12\n" +
@@ -931,19 +942,20 @@ var file_keelhaul_v1_gateway_proto_goTypes = []any{
 var file_keelhaul_v1_gateway_proto_depIdxs = []int32{
 	3, // 0: keelhaul.v1.Upward.marks:type_name -> keelhaul.v1.Marks
 	2, // 1: keelhaul.v1.Upward.envelopes:type_name -> keelhaul.v1.Envelope
-	7, // 2: keelhaul.v1.Downward.standing:type_name -> keelhaul.v1.Standing
-	5, // 3: keelhaul.v1.Downward.sealed:type_name -> keelhaul.v1.SealedIndex
-	6, // 4: keelhaul.v1.Downward.outcomes:type_name -> keelhaul.v1.Outcome
-	0, // 5: keelhaul.v1.Outcome.fate:type_name -> keelhaul.v1.Fate
-	1, // 6: keelhaul.v1.Gateways.Link:input_type -> keelhaul.v1.Upward
-	8, // 7: keelhaul.v1.Gateways.Judge:input_type -> keelhaul.v1.JudgeRequest
-	4, // 8: keelhaul.v1.Gateways.Link:output_type -> keelhaul.v1.Downward
-	9, // 9: keelhaul.v1.Gateways.Judge:output_type -> keelhaul.v1.JudgeResponse
-	8, // [8:10] is the sub-list for method output_type
-	6, // [6:8] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	8, // 2: keelhaul.v1.Upward.shown:type_name -> keelhaul.v1.JudgeRequest
+	7, // 3: keelhaul.v1.Downward.standing:type_name -> keelhaul.v1.Standing
+	5, // 4: keelhaul.v1.Downward.sealed:type_name -> keelhaul.v1.SealedIndex
+	6, // 5: keelhaul.v1.Downward.outcomes:type_name -> keelhaul.v1.Outcome
+	0, // 6: keelhaul.v1.Outcome.fate:type_name -> keelhaul.v1.Fate
+	1, // 7: keelhaul.v1.Gateways.Link:input_type -> keelhaul.v1.Upward
+	8, // 8: keelhaul.v1.Gateways.Judge:input_type -> keelhaul.v1.JudgeRequest
+	4, // 9: keelhaul.v1.Gateways.Link:output_type -> keelhaul.v1.Downward
+	9, // 10: keelhaul.v1.Gateways.Judge:output_type -> keelhaul.v1.JudgeResponse
+	9, // [9:11] is the sub-list for method output_type
+	7, // [7:9] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_keelhaul_v1_gateway_proto_init() }

@@ -21,6 +21,8 @@ const (
 	standingInterval = 5 * time.Second
 	// A gateway speaks every second on the link that it uses. Any link ends after longestSilence.
 	longestSilence = 15 * time.Second
+	// maxHeld is the messages of about a second.
+	maxHeld = 1024
 )
 
 var errSilent = status.Error(codes.Unavailable, "the gateway has been silent")
@@ -45,8 +47,17 @@ type link struct {
 	told             *pb.Standing
 	toldAt, lookedAt time.Time
 
+	// While verdict is set, the gateway's seals are being judged, and its messages wait in held.
+	verdict chan error
+	held    []heldMessage
+
 	calls calls
 	feed  feed
+}
+
+type heldMessage struct {
+	*pb.Upward
+	cost int
 }
 
 func newLink(d *Dock, call *rpc.Call) *link {
@@ -62,20 +73,59 @@ func (l *link) clock(now time.Time) time.Duration { return now.Sub(l.opened) + t
 
 // Receive implements [rpc.Handler].
 func (l *link) Receive(m rpc.Message) bool {
-	if l.failure != nil || l.calls.backedUp() {
+	if l.failure != nil || l.calls.backedUp() || len(l.held) >= maxHeld {
 		return false
 	}
 	m = m.Keep()
-	var in pb.Upward
-	if err := nativeapi.DecodeList(m.Bytes, &in); err != nil {
+	in := new(pb.Upward)
+	if err := nativeapi.DecodeList(m.Bytes, in); err != nil {
 		l.failure = rpc.Undecodable(err)
 		return true
 	}
 	l.heard, l.heardAt = in.Sent, time.Now()
-	if in.Marks != nil {
-		if l.failure = l.mark(in.Marks); l.failure != nil {
-			return true
+	if in.Shown != nil && l.verdict == nil && l.feed.sieve == nil {
+		l.judge(in.Shown)
+	}
+	if l.verdict == nil {
+		l.take(in)
+	} else {
+		l.held = append(l.held, heldMessage{in, len(m.Bytes) + callBytes*(1+len(in.Envelopes))})
+		l.call.Hold(l.held[len(l.held)-1].cost)
+	}
+	return true
+}
+
+// judge does for all of a gateway's clients what each does when it connects again. Theirs have stayed connected.
+func (l *link) judge(shown *pb.JudgeRequest) {
+	ctx, verdict := l.call.Context(), make(chan error, 1)
+	l.verdict = verdict
+	go func() {
+		verdict <- l.dock.config.Native.JudgeAhead(ctx, nativeapi.Plausible(shown.Presented), shown.SeenIndex)
+		l.call.Wake()
+	}()
+}
+
+func (l *link) obeyVerdict() {
+	select {
+	case err := <-l.verdict:
+		if err != nil {
+			l.failure = status.Error(codes.Aborted, err.Error())
 		}
+		for _, m := range l.held {
+			l.call.Hold(-m.cost)
+			l.take(m.Upward)
+		}
+		l.verdict, l.held = nil, nil
+	default:
+	}
+}
+
+func (l *link) take(in *pb.Upward) {
+	if in.Marks != nil && l.failure == nil {
+		l.failure = l.mark(in.Marks)
+	}
+	if l.failure != nil {
+		return
 	}
 	if len(in.Seals) > 0 && l.call.Caller().Err() == nil {
 		for _, seal := range nativeapi.Plausible(in.Seals) {
@@ -86,7 +136,6 @@ func (l *link) Receive(m rpc.Message) bool {
 	for _, envelope := range in.Envelopes {
 		l.calls.start(envelope, in.Echo)
 	}
-	return true
 }
 
 func (l *link) mark(marks *pb.Marks) error {
@@ -101,6 +150,7 @@ func (l *link) mark(marks *pb.Marks) error {
 
 // Step implements [rpc.Handler].
 func (l *link) Step() {
+	l.obeyVerdict()
 	now := time.Now()
 	for !l.call.Backlogged() && l.objection(now) == nil && l.speak(now) {
 	}

@@ -49,24 +49,39 @@ func (s *Service) Judge(ctx context.Context, presented [][]byte, seenIndex int64
 	return nil
 }
 
+// JudgeAhead is Judge for replies that have yet to be asked for.
+func (s *Service) JudgeAhead(ctx context.Context, presented [][]byte, seenIndex int64) error {
+	later, err := s.readBehind(ctx, nil)
+	if err != nil {
+		return err
+	}
+	return s.Judge(ctx, presented, seenIndex, later)
+}
+
 // askLog has a read answered after a seal, in the seal's epoch. A replica whose log lacks the sealed entry does not do that.
-// It tries again if refused, since a client that had to connect again would only add to an overload.
 func (s *Service) askLog(ctx context.Context, shown []byte) error {
+	seal, err := s.readBehind(ctx, shown)
+	if err == nil && s.backend.Compare(shown, seal) != backend.LogDecides {
+		return errWentBack
+	}
+	return err
+}
+
+// readBehind returns the seal of a read that follows a proof, if there is one.
+// It tries again if refused, since a client that had to connect again would only add to an overload.
+func (s *Service) readBehind(ctx context.Context, proof []byte) (seal []byte, _ error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, judgeTimeout, errUnjudged)
 	defer cancel()
-	sealed, request := make(chan []byte, 1), backend.Request{Wrapped: emptyRead, ReadOnly: true, Proof: shown}
+	sealed, request := make(chan []byte, 1), backend.Request{Wrapped: emptyRead, ReadOnly: true, Proof: proof}
 	for ; ctx.Err() == nil; time.Sleep(judgePause) {
 		access.From(ctx).Submit(s.backend, request, func(reply backend.Reply, _ error) { sealed <- reply.Seal })
 		select {
 		case <-ctx.Done():
 		case seal := <-sealed:
-			if seal == nil {
-				continue
-			} else if s.backend.Compare(shown, seal) != backend.LogDecides {
-				return errWentBack
+			if seal != nil {
+				return seal, nil
 			}
-			return nil
 		}
 	}
-	return context.Cause(ctx)
+	return nil, context.Cause(ctx)
 }

@@ -119,8 +119,13 @@ func (c *carrier) dispatch(now time.Time) {
 	if l == nil || l.wire.full() {
 		return
 	}
-	out, size := &pb.Upward{Marks: c.marks.news(), Seals: c.seals}, 0
-	c.seals = nil
+	out, size := &pb.Upward{Seals: c.seals}, 0
+	if c.seals = nil; !l.begun && c.usable() {
+		l.begun, out.Shown = true, c.seen.shown()
+	}
+	if l.begun {
+		out.Marks = c.marks.news()
+	}
 	if c.usable() && len(c.unsent) > 0 {
 		fenced := c.fenced(now)
 		c.unsent = slices.DeleteFunc(c.unsent, func(call *call) bool {
@@ -203,6 +208,7 @@ func (c *carrier) conclude(l *link, outcome *pb.Outcome, now time.Time) {
 	}
 	switch delete(l.calls, outcome.Id); {
 	case outcome.Fate == pb.Fate_FATE_ANSWERED:
+		c.seen.noteReply(outcome.Wrapped, call.Wrapped)
 		c.world.Settle(call.ticket, call.index, backend.Reply{Wrapped: outcome.Wrapped, Seal: l.seal}, nil)
 	case outcome.Fate == pb.Fate_FATE_AGAIN, outcome.Fate == pb.Fate_FATE_UNKNOWN && call.repeatable():
 		call.refused, call.pause = now, min(max(2*call.pause, tick), longestRetry)

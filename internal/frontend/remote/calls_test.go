@@ -1,7 +1,9 @@
 package remote
 
 import (
+	"bytes"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -241,5 +243,23 @@ func TestSealsAreJudgedAndPresentedByAReplica(t *testing.T) {
 		if g.Judge(r.ctx, shown, 0, []byte("a later seal")) == nil {
 			t.Error("a seal passed that no replica has seen")
 		}
+	})
+}
+
+func TestANewLinkServesNothingOfAGroupThatWentBack(t *testing.T) {
+	story(t, 1, func(r *rig) {
+		g, p := r.gateway(), r.replicas[0]
+		w, written := g.watch("n", ""), do(g, put("breaker", "open"))
+		p.kill()
+		p.kinship.Store(int32(backend.WentBack))
+		p.dead.Store(false)
+		time.Sleep(time.Second)
+		r.must(do(r.Backend, add("n")).err)
+		if read := do(g, get("breaker")); read.err == nil || !slices.ContainsFunc(r.Presented(), func(seal []byte) bool { return bytes.Equal(seal, written.seal) }) {
+			t.Errorf("it has read %v, and presented %q", read.Response, r.Presented())
+		}
+		r.sees(0, w)
+		p.kinship.Store(int32(backend.Unrelated)) // as in the epoch that the seal causes
+		r.sees(3*time.Second, w, "1")
 	})
 }

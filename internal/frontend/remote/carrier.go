@@ -37,6 +37,7 @@ type carrier struct {
 	tickets, ids uint64
 	// seals go with the next message.
 	seals [][]byte
+	seen  seen
 	// outage is how long requests have been held back.
 	outage time.Duration
 }
@@ -58,6 +59,8 @@ func (c *carrier) handle(e event, now time.Time) {
 		c.drop(l, err, now)
 		return
 	}
+	c.seen.noteSeal(e.message.Sealed.GetSeal())
+	c.seen.noteSeal(e.message.Seal)
 	// A link that has been left gets no marks, so its changes may lack keys that are watched.
 	if l == c.current {
 		c.world.tell(e.message.Changes, e.message.Sealed)

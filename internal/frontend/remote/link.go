@@ -44,8 +44,8 @@ type link struct {
 	address string
 	wire    wire
 	opened  time.Time
-	// chosen stays set when the link is left. ended is set once it is closed.
-	chosen, ended bool
+	// chosen stays set when the link is left. begun is set once it has had its first marks, and ended once it is closed.
+	chosen, begun, ended bool
 
 	// standing is nil until the first message, which came at greeted. The latest came at standingAt.
 	standing            *pb.Standing

@@ -6,6 +6,7 @@
 //	calls.go   when a request may be sent, sent again, or called unknown
 //	choice.go  which replica to use
 //	link.go    what is known of one link
+//	seen.go    what a new link must not go back from
 //
 // The rest is wire.go, which carries a link over gRPC, and marks.go, which has the keys that are watched.
 package remote
@@ -72,6 +73,7 @@ type Backend struct {
 	sealed atomic.Pointer[pb.SealedIndex]
 	joined chan struct{}
 
+	reporting sync.Mutex
 	followers atomic.Pointer[[]func([]byte)]
 }
 
@@ -248,6 +250,17 @@ func (b *Backend) Judge(ctx context.Context, presented [][]byte, seenIndex int64
 		}
 	}
 	return errUnjudged
+}
+
+// ReportLost has a replica count a revision that a client has named, and only a lost write can have had.
+// It does not wait, and drops the report if another is under way.
+func (b *Backend) ReportLost(revision int64) {
+	if b.reporting.TryLock() {
+		go func() {
+			defer b.reporting.Unlock()
+			_ = b.Judge(context.Background(), nil, revision, nil) // the client will name it again
+		}()
+	}
 }
 
 // Seal implements [backend.Backend].
