@@ -117,11 +117,11 @@ func (g *gateway) serveClients(ctx context.Context, clients net.Listener, web ne
 	broker := watch.NewBroker(b)
 	defer broker.Close()
 	broker.OnLostRevision = b.ReportLost
-	etcd := etcdapi.New(b, broker, b.Shed)
+	etcd := etcdapi.New(b, broker)
 	port := listener.New(listener.Config{
 		Backend: b, Access: g.access, TLS: g.keys.toClients(), Refused: g.reportRefusal,
-		APIs: []listener.API{etcd, nativeapi.New(b, broker)}, Admit: etcd.Admit, Latency: b.Latency, Unread: b.NoteUnread,
-		HTTP: httpapi.New(b, broker, b.Shed).Before(etcd.JSON()),
+		APIs: []listener.API{etcd, nativeapi.New(b, broker)}, Admit: etcd.Admit, Latency: b.Latency,
+		HTTP: httpapi.New(b, broker).Before(etcd.JSON()),
 		Full: func() {
 			g.warn("full", "has no room for more clients, so it refuses new connections", "connections", g.access.Held().Connections)
 		},

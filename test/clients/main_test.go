@@ -10,7 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -66,15 +65,14 @@ func startGroup(t *testing.T) *cluster.Group {
 func eachWay(t *testing.T, test func(t *testing.T, endpoints []string)) {
 	t.Run("replicas", func(t *testing.T) { test(t, startGroup(t).Endpoints()) })
 	t.Run("gateways", func(t *testing.T) {
-		g := startGroup(t)
+		gateways, err := startGroup(t).StartGateways(3)
+		check(t, err)
 		var endpoints []string
-		for i := range 3 {
-			gateway, err := g.StartGateway(fmt.Sprint("gw", i+1))
-			check(t, err)
+		for _, gateway := range gateways {
 			check(t, gateway.AwaitServing(patience))
 			endpoints = append(endpoints, gateway.Endpoint)
 		}
-		test(t, slices.Repeat(endpoints, replicas/3))
+		test(t, endpoints)
 	})
 }
 

@@ -31,9 +31,10 @@ const (
 	Fate_FATE_AGAIN Fate = 2
 	// The client may.
 	Fate_FATE_REFUSED Fate = 3
-	// The group has too much to do, or has yet to read its disks, so the client should not.
+	// The group has too much to do. That has lasted, or it has yet to read its disks, so the client should not retry soon.
 	Fate_FATE_OVERLOADED Fate = 4
-	Fate_FATE_COLD       Fate = 5
+	Fate_FATE_FINAL      Fate = 5
+	Fate_FATE_COLD       Fate = 6
 )
 
 // Enum value maps for Fate.
@@ -44,7 +45,8 @@ var (
 		2: "FATE_AGAIN",
 		3: "FATE_REFUSED",
 		4: "FATE_OVERLOADED",
-		5: "FATE_COLD",
+		5: "FATE_FINAL",
+		6: "FATE_COLD",
 	}
 	Fate_value = map[string]int32{
 		"FATE_ANSWERED":   0,
@@ -52,7 +54,8 @@ var (
 		"FATE_AGAIN":      2,
 		"FATE_REFUSED":    3,
 		"FATE_OVERLOADED": 4,
-		"FATE_COLD":       5,
+		"FATE_FINAL":      5,
+		"FATE_COLD":       6,
 	}
 )
 
@@ -200,7 +203,8 @@ type Envelope struct {
 	Left uint32 `protobuf:"varint,7,opt,name=left,proto3" json:"left,omitempty"`
 	// A seal to Present to whichever replica runs the request.
 	Proof []byte `protobuf:"bytes,8,opt,name=proof,proto3" json:"proof,omitempty"`
-	// How long before its arrival here the call reached the gateway, or 0 if it is a later step of a call.
+	// How long the call has been at the gateway. No overload refuses one with none, which is a later step
+	// of a call, or one of the reads by which the gateway stays in touch.
 	Age           uint32 `protobuf:"varint,9,opt,name=age,proto3" json:"age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -900,15 +904,17 @@ const file_keelhaul_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"seen_index\x18\x02 \x01(\x03R\tseenIndex\x12\x14\n" +
 	"\x05later\x18\x03 \x01(\fR\x05later\"\x0f\n" +
-	"\rJudgeResponse*q\n" +
+	"\rJudgeResponse*\x81\x01\n" +
 	"\x04Fate\x12\x11\n" +
 	"\rFATE_ANSWERED\x10\x00\x12\x10\n" +
 	"\fFATE_UNKNOWN\x10\x01\x12\x0e\n" +
 	"\n" +
 	"FATE_AGAIN\x10\x02\x12\x10\n" +
 	"\fFATE_REFUSED\x10\x03\x12\x13\n" +
-	"\x0fFATE_OVERLOADED\x10\x04\x12\r\n" +
-	"\tFATE_COLD\x10\x052\x82\x01\n" +
+	"\x0fFATE_OVERLOADED\x10\x04\x12\x0e\n" +
+	"\n" +
+	"FATE_FINAL\x10\x05\x12\r\n" +
+	"\tFATE_COLD\x10\x062\x82\x01\n" +
 	"\bGateways\x126\n" +
 	"\x04Link\x12\x13.keelhaul.v1.Upward\x1a\x15.keelhaul.v1.Downward(\x010\x01\x12>\n" +
 	"\x05Judge\x12\x19.keelhaul.v1.JudgeRequest\x1a\x1a.keelhaul.v1.JudgeResponseB9Z7github.com/keelhaul/keelhaul/api/keelhaul/v1;keelhaulv1b\x06proto3"

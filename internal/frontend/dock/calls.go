@@ -99,6 +99,8 @@ func (s *calls) start(envelope *pb.Envelope, echo uint64) {
 		request.Waited = max(batcher.ReplyTimeout-time.Duration(envelope.Left)*time.Millisecond, 0)
 		if envelope.Age > 0 {
 			request.Arrived = time.Now().Add(-time.Duration(envelope.Age) * time.Millisecond)
+		} else if envelope.Name == "" {
+			request.Renewal = true // see [backend.Urgent]
 		}
 		if !request.ReadOnly {
 			request.Sender = c
@@ -213,6 +215,8 @@ func (s *calls) fateOf(e ended) pb.Fate {
 		return pb.Fate_FATE_UNKNOWN
 	case errors.Is(e.err, backend.ErrCold):
 		return pb.Fate_FATE_COLD
+	case errors.Is(e.err, backend.ErrFinal):
+		return pb.Fate_FATE_FINAL
 	case errors.Is(e.err, backend.ErrOverloaded):
 		return pb.Fate_FATE_OVERLOADED
 	case errors.Is(e.err, batcher.ErrNotTaken) || e.stale > e.echo && e.late() || config.Weary() || s.link.trouble() != nil:

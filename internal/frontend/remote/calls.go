@@ -186,7 +186,7 @@ func (l *link) take(call *call, id uint64, now time.Time) *pb.Envelope {
 		envelope.Life, call.stale = uint32(life.Milliseconds()), l.beatAt.Add(life+drift)
 	}
 	if !call.Arrived.IsZero() {
-		envelope.Age = uint32(min(max(now.Sub(call.Arrived)+l.roundTrip/2, time.Millisecond), time.Hour).Milliseconds())
+		envelope.Age = uint32(min(max(now.Sub(call.Arrived), time.Millisecond), time.Hour).Milliseconds())
 	}
 	if client := call.Client; client != nil {
 		if envelope.Name = client.Name; call.once() {
@@ -224,6 +224,8 @@ func errorOf(fate pb.Fate) error {
 		return backend.ErrRefused
 	case pb.Fate_FATE_OVERLOADED:
 		return backend.ErrOverloaded
+	case pb.Fate_FATE_FINAL:
+		return backend.ErrFinal
 	case pb.Fate_FATE_COLD:
 		return backend.ErrCold
 	}

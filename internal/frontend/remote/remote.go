@@ -30,6 +30,7 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/frontend/admission"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/batcher"
 )
@@ -99,7 +100,7 @@ type View struct {
 // New returns a backend, which does nothing until Run.
 func New(config Config, registry prometheus.Registerer) *Backend {
 	b := &Backend{config: config, wake: access.NewBell(), events: make(chan event, 64), seals: make(chan []byte, 64), joined: make(chan struct{})}
-	b.Batcher = batcher.New(b, config.Access, registry)
+	b.Batcher = batcher.New(b, registry)
 	b.followers.Store(new([]func([]byte)))
 	b.view.Store(&View{Leader: -1, Trouble: errStarting})
 	with := promauto.With(registry)
@@ -203,8 +204,10 @@ func (b *Backend) Refusal() error {
 
 // Condition implements [batcher.Destination].
 func (b *Backend) Condition() batcher.Condition {
-	serving := b.View().Trouble == nil
-	return batcher.Condition{Serving: serving, Behind: !serving}
+	if b.View().Trouble != nil {
+		return batcher.Condition{Standing: admission.Behind}
+	}
+	return batcher.Condition{}
 }
 
 // Wake implements [batcher.Destination].
@@ -272,9 +275,13 @@ func (b *Backend) Seal(epoch, index uint64) []byte {
 }
 
 // Group implements [backend.Backend]. Its members are gateways, so that a client which came by one stays with them.
+// Stock clients look for the leader among the members, so the first stands for it.
 func (b *Backend) Group() backend.Group {
 	view := b.View()
-	group := backend.Group{ID: view.Group, Leader: view.Leader}
+	group := backend.Group{ID: view.Group, Leader: -1}
+	if view.Leader >= 0 {
+		group.Leader = firstSeat
+	}
 	for i, url := range slices.Sorted(slices.Values(b.config.Gateways)) { // so that all give each other the same seats
 		if url == b.config.Gateways[0] {
 			group.Self = firstSeat + i

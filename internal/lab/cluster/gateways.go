@@ -24,12 +24,36 @@ type Gateway struct {
 // StartGateway does not wait for it to serve. If the group needs TLS, it first issues keys
 // with these flags of "keelhaul cert issue", or by default for all clients and rights.
 func (g *Group) StartGateway(name string, rights ...string) (*Gateway, error) {
+	return g.startGateway(name, rights, nil)
+}
+
+// StartGateways starts several that tell their clients of each other.
+func (g *Group) StartGateways(count int) (all []*Gateway, _ error) {
+	var addresses []string
+	for i := range count {
+		addresses = append(addresses, fmt.Sprint("127.0.0.1:", g.gatewayPort(len(g.gateways)+i)))
+	}
+	for i := range count {
+		gateway, err := g.startGateway(fmt.Sprint("gw", len(g.gateways)+1), nil, slices.Concat(addresses[i:], addresses[:i]))
+		if all = append(all, gateway); err != nil {
+			return nil, err
+		}
+	}
+	return all, nil
+}
+
+func (g *Group) gatewayPort(number int) int { return g.base + firstGatewayPort + 10*number }
+
+func (g *Group) startGateway(name string, rights, advertised []string) (*Gateway, error) {
 	if len(g.gateways) == maxGateways {
 		return nil, fmt.Errorf("a group has ports for %d gateways", maxGateways)
 	}
-	port := g.base + firstGatewayPort + 10*len(g.gateways)
+	port := g.gatewayPort(len(g.gateways))
 	address := fmt.Sprint("127.0.0.1:", port)
 	arguments := []string{g.options.Binary, "gateway", "--listen", address, "--endpoints", strings.Join(g.Endpoints(), ",")}
+	if advertised != nil {
+		arguments = append(arguments, "--advertise", strings.Join(advertised, ","))
+	}
 	if g.options.TLS {
 		if len(rights) == 0 {
 			rights = []string{"--gateway-for-all", "--all"}
