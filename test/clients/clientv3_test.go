@@ -86,8 +86,8 @@ func concurrencyRecipes(t *testing.T, endpoints []string) {
 				})
 			}
 			check(t, clients.Wait())
-			if n, err := count(sessions[0].Client(), name); err != nil || n != rounds*replicas {
-				t.Errorf("counted to %d, not %d: %v", n, rounds*replicas, err)
+			if n, err := count(sessions[0].Client(), name); err != nil || n != rounds*len(endpoints) {
+				t.Errorf("counted to %d, not %d: %v", n, rounds*len(endpoints), err)
 			}
 		})
 	}

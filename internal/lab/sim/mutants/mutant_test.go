@@ -51,9 +51,9 @@ func TestEveryWrongRuleOfTheModelHasAMutant(t *testing.T) {
 	}
 }
 
-// compiledPackages imports all that this test was built from, and what package config needs.
+// compiledPackages imports all that this test was built from, and what the other packages with mutants need.
 func compiledPackages(t *testing.T, set *token.FileSet) types.Importer {
-	out, err := exec.Command("go", "list", "-export", "-deps", "-f", "{{.ImportPath}} {{.Export}}", ".", "../../../config", "../../../frontend/queue").Output()
+	out, err := exec.Command("go", "list", "-export", "-deps", "-f", "{{.ImportPath}} {{.Export}}", ".", "../../../config", "../../../frontend/queue", "../../../frontend/dock", "../../../frontend/remote").Output()
 	if err != nil {
 		t.Fatal(err)
 	}
