@@ -266,7 +266,8 @@ func TestTwoMissingVolumesOpenNoEpochInEitherOrder(t *testing.T) {
 	defer stop(group...)
 	written := group[2].put("k", "v")
 	for _, order := range [][]int{{0, 1}, {1, 0}} {
-		stop(group[:2]...)
+		powerOff(group[0])
+		stop(group[1])
 		for i, m := range group[:2] {
 			volumes[i].unmount()
 			start(m)
