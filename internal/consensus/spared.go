@@ -38,6 +38,21 @@ func (n *Node) Relief() (r Relief) {
 	return r
 }
 
+// ReliefWait is the wait of a replica that is off for the others to store what it may have acknowledged.
+type ReliefWait struct {
+	// owed is the highest head of a majority that has served without this replica in this wait, or zero.
+	owed Point
+}
+
+// Over reports whether a majority that serves has stored all that any of it had at an earlier look.
+func (w *ReliefWait) Over(r Relief) bool {
+	if w.owed.Position == 0 || w.owed.Above(r.Highest) {
+		w.owed = r.Highest
+		return false
+	}
+	return !w.owed.Above(r.Stored)
+}
+
 // StoredByOthers reports whether a majority without this replica has whole logs that go as far as a point,
 // on disks that work. After a power cut such a majority cannot serve until this replica has started.
 func (n *Node) StoredByOthers(head Point) bool {

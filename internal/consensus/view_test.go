@@ -78,3 +78,31 @@ func TestViewSaysHowFarTheOthersHaveApplied(t *testing.T) {
 		}
 	}
 }
+
+func TestReliefIsWhatAMajorityOfTheOthersHasStored(t *testing.T) {
+	rigs, run := rigsWithDisks(t)
+	run(0b001)
+	r := rigs[0]
+	stored := r.peers.seats[1].status.Head
+	ahead := &r.peers.seats[2].status.Head
+	ahead.Position += 5
+	if got := r.Relief(); got.Highest != *ahead || got.Stored != stored {
+		t.Errorf("with heads at %v and %v it is %+v", stored, *ahead, got)
+	}
+	if run(0b011); r.Relief() != (Relief{}) {
+		t.Error("two replicas that are off count on each other")
+	}
+}
+
+func TestFilesAreNeededUntilAMajorityHasCaughtUpWithoutThem(t *testing.T) {
+	var w ReliefWait
+	for _, step := range []struct {
+		highest, stored uint64
+		want            bool
+	}{{0, 0, false}, {0, 0, false}, {9, 5, false}, {12, 8, false}, {0, 0, false}, {15, 9, false}, {20, 15, true}} {
+		r := Relief{Highest: Point{Position: step.highest}, Stored: Point{Position: step.stored}}
+		if w.Over(r) != step.want {
+			t.Errorf("wrong at %+v", step)
+		}
+	}
+}
