@@ -174,7 +174,7 @@ func emptyRunDirectory(dir string) {
 	for seat := range protocol.MaxSeats {
 		if c, err := config.LoadPublic(config.Path(dir, seat)); err == nil {
 			// A file that stays is of no use to another group.
-			_ = supervisor.WhileIdle(c.DataDir, c.Listen.All(), func() error { return os.Remove(server.RunFile(c)) })
+			_ = supervisor.WhileIdle(c.DataDir, c.Listen.All(), func() error { return server.RemoveRunFiles(c) })
 		}
 	}
 }

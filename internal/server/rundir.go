@@ -13,6 +13,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/replica"
+	"github.com/keelhaul/keelhaul/internal/server/volumes"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 	"github.com/keelhaul/keelhaul/internal/storage/wal"
 )
@@ -27,9 +28,14 @@ func DefaultRunDirectory() string {
 	return filepath.Join(parent, fmt.Sprint("keelhaul-", os.Getuid()))
 }
 
-// RunFile returns the path of the one file that a replica keeps in its run directory.
+// RunFile returns the path of the copy of the mark in a replica's run directory.
 func RunFile(c *config.Config) string {
 	return filepath.Join(cmp.Or(c.RunDir, DefaultRunDirectory()), wal.BootCopyName(c.Binding()))
+}
+
+// RemoveRunFiles removes all that a replica keeps in its run directory.
+func RemoveRunFiles(c *config.Config) error {
+	return errors.Join(os.RemoveAll(RunFile(c)), os.RemoveAll(volumes.Label(RunFile(c))))
 }
 
 // RunDirectory returns the directory for the copy of the mark that a boot destroys, and a

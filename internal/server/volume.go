@@ -7,7 +7,6 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/consensus"
-	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/server/volumes"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
@@ -63,7 +62,7 @@ func (s *server) claimFiles() error { return s.claim.check(s.config, s.volumes.W
 
 // followVolumes ends the server when its files are hidden, and it should stay on them, leave them, or take the new ones.
 func (s *server) followVolumes(ctx context.Context) error {
-	var wait volumeWait
+	var wait consensus.ReliefWait
 	var spared, needed time.Duration // for how long a majority has served without this replica, or has not
 	for tick := 0; ; tick++ {
 		select {
@@ -88,13 +87,13 @@ func (s *server) followVolumes(ctx context.Context) error {
 				return errMoves
 			}
 		case !errors.Is(err, volumes.ErrHidden):
-			wait = volumeWait{}
+			wait = consensus.ReliefWait{}
 		case unreachable == nil && (s.claim.used.Load() || needed > movePatience):
 			return errStays
 		case s.claim.used.Load():
 			return errMoves
 		// A whole review lies between two looks, so two replicas that are off have heard of each other.
-		case tick%int(reviewInterval/volumeInterval) == 0 && wait.relieved(s.replica.Relief()):
+		case tick%int(reviewInterval/volumeInterval) == 0 && wait.Over(s.replica.Relief()):
 			if err = s.volumes.Take(); err == nil {
 				s.events.emit(time.Now(), kindMoved, "")
 				return volumes.ErrChanged
@@ -102,19 +101,4 @@ func (s *server) followVolumes(ctx context.Context) error {
 			s.events.emit(time.Now(), kindTrouble, "", "error", err)
 		}
 	}
-}
-
-// volumeWait is a replica's wait for the others to store what it may have acknowledged.
-type volumeWait struct {
-	// owed is the highest head of a majority that has served without this replica in this wait, or zero.
-	owed protocol.Point
-}
-
-// relieved reports whether a majority that serves has stored all that any of it had at an earlier look.
-func (w *volumeWait) relieved(r consensus.Relief) bool {
-	if w.owed.Position == 0 || w.owed.Above(r.Highest) {
-		w.owed = r.Highest
-		return false
-	}
-	return !w.owed.Above(r.Stored)
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/server/goon"
@@ -377,19 +376,6 @@ func TestAVolumeThatComesBackAtABlackoutDoesNotSpeakForTheFilesThatItHides(t *te
 	group[2].has("k", "v")
 }
 
-func TestAVolumeIsNeededUntilAMajorityHasCaughtUpWithoutIt(t *testing.T) {
-	var w volumeWait
-	for _, step := range []struct {
-		highest, stored uint64
-		want            bool
-	}{{0, 0, false}, {0, 0, false}, {9, 5, false}, {12, 8, false}, {0, 0, false}, {15, 9, false}, {20, 15, true}} {
-		r := consensus.Relief{Highest: protocol.Point{Position: step.highest}, Stored: protocol.Point{Position: step.stored}}
-		if w.relieved(r) != step.want {
-			t.Errorf("wrong at %+v", step)
-		}
-	}
-}
-
 func TestAVolumeIsTakenBackThoughTheRecordsFileSystemIsFull(t *testing.T) {
 	if !mayMount(t) {
 		return
@@ -425,6 +411,7 @@ func runOnOldFiles(t *testing.T) ([]*member, []volume) {
 	start(group...)
 	group[0].put("k", "v")
 	agree(t, group...)
+	time.Sleep(reviewInterval) // for its seal to reach the marks
 	powerOff(group...)
 	for i, m := range group {
 		m.goesOnWithout(volumes[i])

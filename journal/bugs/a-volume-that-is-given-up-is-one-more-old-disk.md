@@ -20,7 +20,7 @@ and a blackout lost all. Such a replica counts for none, as before. And the tria
 
 **Test.** `TestAVolumeThatNeverComesIsGivenUpWhileAMajorityServes`, `TestAVolumeIsTakenBackThoughTheRecordsFileSystemIsFull`,
 `TestARollCallWaitsForALateVolumeThatHasTheLastCopy`, `TestAVolumeThatComesBackAtABlackoutDoesNotSpeakForTheFilesThatItHides`,
-`TestAVolumeThatWasDeclaredDeadHasItsWritesSetAsideWhenItComes` and `TestAVolumeIsNeededUntilAMajorityHasCaughtUpWithoutIt`.
+`TestAVolumeThatWasDeclaredDeadHasItsWritesSetAsideWhenItComes` and `TestFilesAreNeededUntilAMajorityHasCaughtUpWithoutThem`.
 
 **Cost.** A volume that dies in a blackout stops the group until an operator acts, as a dead machine does. So does one that was given up, and comes back in a blackout.
 

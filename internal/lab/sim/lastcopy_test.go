@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
@@ -150,5 +152,35 @@ func TestADiskThatARollCallDidNotSeeSetsItsSealedWritesAside(t *testing.T) {
 		g.ConvergesWithin(bound)
 		g.Demand(!g.Has(put), "the group has kept the write")
 		g.Exports(g.nodes[2:3], put)
+	})
+}
+
+// The mark gets a write's seal a moment after the client gets its answer.
+func TestKnownBugADiskThatARollCallDidNotSeeDropsAWriteThatItHadNotSealed(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.Put("feeder/6")
+		g.Run(time.Second)
+		images := []disks{g.nodes[0].clone(), g.nodes[1].clone(), g.nodes[2].clone()}
+		cast := g.Cast()
+		g.CutOff(cast[2])
+		put, holder := g.put(cast[0], "feeder/7"), cast[1]
+		var latest disks // as a power cut leaves them before the seal is stored
+		for sealed, end := g.Mark(holder).Seal, g.now+time.Second; g.Mark(holder).Seal == sealed && g.now < end; g.Run(10 * time.Microsecond) {
+			latest = holder.clone()
+		}
+		g.await(put)
+		g.Demand(latest.clone().deface(put), "%v has not stored %v", holder, put)
+		g.bootOn(images)
+		g.Heal()
+		g.ConvergesWithin(bound)
+		holder.cutPower()
+		g.Swap(holder, latest)
+		g.ConvergesWithin(bound)
+		g.Demand(!g.Has(put), "the group has kept the write")
+		var wrong error
+		if len(g.Histories(holder)) == 0 {
+			wrong = errors.New("the write is not set aside")
+		}
+		knownbug.Shows(t, wrong)
 	})
 }

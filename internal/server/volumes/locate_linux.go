@@ -100,5 +100,11 @@ func mountIn(table map[int]entry, id int, path string) mount {
 	if under, ok := table[m.parent]; ok && m.parent != id && under.device == m.device && within(under) == within(m) {
 		return mountIn(table, m.parent, path)
 	}
-	return mount{Point: m.point, Depth: depth(within(m)), Root: m.root}
+	found := mount{Point: m.point, Depth: depth(within(m)), Root: m.root}
+	if under, ok := table[m.parent]; ok && m.parent != id && under.point == m.point {
+		if below := mountIn(table, m.parent, path); below.Point == m.point {
+			found.Covers = below.Covers + 1
+		}
+	}
+	return found
 }

@@ -16,6 +16,8 @@ func TestADirectoryThatIsMountedOnItselfIsNoVolume(t *testing.T) {
 		{Point: "/", Depth: 4, Root: "/"}:                         root + at(2, "8:1", point, point),
 		{Point: "/var/lib/keel haul", Depth: 1, Root: "/"}:        root + at(2, "8:2", "/", point) + at(3, "8:2", "/", point),
 		{Point: "/var/lib/keel haul", Depth: 4, Root: "/srv/a/b"}: root + at(2, "8:1", "/srv/a/b", point) + at(3, "8:1", "/srv/a/b", point),
+
+		{Point: "/var/lib/keel haul", Depth: 1, Root: "/", Covers: 1}: root + at(2, "8:2", "/", point) + at(3, "8:2", "/", point) + at(4, "8:3", "/", point) + at(5, "8:3", "/", point),
 	} {
 		table := must(parseTable(text))
 		if got := mountIn(table, len(table), "/var/lib/keel haul/r1"); got != want {

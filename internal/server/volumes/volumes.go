@@ -45,6 +45,8 @@ type mount struct {
 	Depth      int
 	Root       string
 	FileSystem [2]int32
+	// Covers is how many other volumes are mounted at Point, below this one.
+	Covers int `json:",omitzero"`
 }
 
 // replaceable leaves out the ID of a file system that is mounted whole, since a new disk must heal unaided.
@@ -58,7 +60,7 @@ func (m mount) replaceable() mount {
 // liesUnder reports whether m may be what is left when another mount is gone. The root of a file system cannot be that.
 func (m mount) liesUnder(other mount) bool {
 	anotherDirectory := m.Root != "/" && other.Root != "" && (m.Root != other.Root || m.FileSystem != other.FileSystem)
-	return depth(m.Point) < depth(other.Point) || other.Point != "" && m.Point == other.Point && (m.Depth > other.Depth || anotherDirectory)
+	return depth(m.Point) < depth(other.Point) || other.Point != "" && m.Point == other.Point && (m.Depth > other.Depth || anotherDirectory || m.Covers < other.Covers)
 }
 
 func depth(path string) int { return strings.Count(strings.TrimSuffix(path, "/"), "/") }
@@ -81,7 +83,7 @@ func (p place) lacks(found mount) (point string, err error) {
 		return p.Only.Point, ErrMissing
 	case !p.Contested && found.replaceable().liesUnder(p.Mount):
 		return p.Mount.Point, ErrMissing
-	case p.Contested || found.Point != p.Mount.Point:
+	case p.Contested || found.Point != p.Mount.Point || found.Covers > p.Mount.Covers:
 		return found.Point, ErrHidden
 	}
 	return "", nil
@@ -137,7 +139,7 @@ func (w *Watch) survey() (*survey, error) {
 		s.volumes, s.now = append(s.volumes, at), append(s.now, place{Path: w.paths[i], Mount: at.replaceable()})
 	}
 
-	expected, lastResort := s.kept.record, "delete "+s.kept.path
+	expected, lastResort := s.kept.record, s.lastResort()
 	if s.kept.err != nil {
 		// Only the record could tell whether a mark or a log that is not there has been wiped.
 		if slices.ContainsFunc(w.paths[:min(len(w.paths), 3)], func(path string) bool { return nearest(path) != path }) {
@@ -159,10 +161,16 @@ func (w *Watch) survey() (*survey, error) {
 	return s, nil
 }
 
+func (s *survey) lastResort() string { return "delete " + s.kept.path }
+
 // expect notes the first of some places that is not there.
 func (s *survey) expect(w *Watch, expected record, lastResort string) {
 	for i, was := range expected {
-		point, err := was.lacks(s.volumes[i])
+		at := s.volumes[i]
+		if was.Only != (mount{}) { // which may be the record's own volume
+			at = s.found[i]
+		}
+		point, err := was.lacks(at)
 		if err == nil || was.Path != w.paths[i] || s.moved(i, was) {
 			continue
 		}
@@ -206,6 +214,7 @@ func (s *survey) mayBeAnother(waited bool) bool {
 		if was.Contested {
 			was.Mount = was.Only.replaceable()
 		}
+		was.Mount.Covers = s.now[i].Mount.Covers // format 6 did not count them
 		// What was mounted within a former data directory says nothing of this one.
 		if now := s.now[i]; was.Mount != now.Mount && (i < 2 || was.Path == now.Path) {
 			return true

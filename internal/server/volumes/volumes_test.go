@@ -68,7 +68,7 @@ func (m *machine) watch() *Watch {
 func (m *machine) locate(path string) mount {
 	for point := path; point != "/"; point = filepath.Dir(point) {
 		if root, ok := m.mounts[point]; ok {
-			return mount{point, depth(root) + depth(path) - depth(point), root, [2]int32{m.fileSystem}}
+			return mount{Point: point, Depth: depth(root) + depth(path) - depth(point), Root: root, FileSystem: [2]int32{m.fileSystem}}
 		}
 	}
 	return mount{Point: "/", Depth: depth(path), Root: "/"}
@@ -207,6 +207,26 @@ func TestOnlyAStartOnOtherVolumesIsABoot(t *testing.T) {
 		"format 6 with no volumes":      {func(m *machine) { m.unmount(); must(0, os.Remove(m.VolumesRecord())) }, false},
 	} {
 		m := newMachine(t)
+		if test.change(m); m.boots() != test.boots {
+			t.Errorf("%s: want a boot: %t", name, test.boots)
+		}
+	}
+}
+
+func TestTheRunFileIsKeptForTheVolumesOnItsLabel(t *testing.T) {
+	for name, test := range map[string]struct {
+		change func(*machine)
+		boots  bool
+	}{
+		"another file system with files": {func(m *machine) { m.fileSystem++ }, true},
+		"an empty file system":           {func(m *machine) { m.fileSystem++; m.wipe() }, false},
+		"a damaged record":               {func(m *machine) { m.damageRecord(-1) }, false},
+		"a damaged label":                {func(m *machine) { must(0, os.WriteFile(Label(m.home+"/run"), []byte("noise"), 0o600)) }, false},
+	} {
+		m := newMachine(t)
+		w := m.watch()
+		must(0, errors.Join(w.Renew(), os.WriteFile(m.home+"/run", nil, 0o600), w.Renew()))
+		w.Close()
 		if test.change(m); m.boots() != test.boots {
 			t.Errorf("%s: want a boot: %t", name, test.boots)
 		}
@@ -353,6 +373,19 @@ func TestKnownBugAVolumeThatIsOnNoRecordPassesForWiped(t *testing.T) {
 	var wrong error
 	if knownbug.Only(t, m.start(), ErrMissing.Error()) == nil {
 		wrong = errors.New("it starts on the bare mount point")
+	}
+	knownbug.Shows(t, wrong)
+}
+
+// Only the volume that it has left could show that the copy is behind.
+func TestKnownBugAStaleCopyPassesForFilesThatWereMoved(t *testing.T) {
+	m := newMachine(t)
+	must(0, errors.Join(os.CopyFS(m.home+"/volume", os.DirFS(m.disk)), os.WriteFile(m.DataDir+"/log/2", nil, 0o600)))
+	m.mountAgain()
+	m.mounts[m.disk] = "/copy"
+	var wrong error
+	if knownbug.Only(t, m.start(), ErrMissing.Error()) == nil {
+		wrong = errors.New("it starts without its last writes")
 	}
 	knownbug.Shows(t, wrong)
 }

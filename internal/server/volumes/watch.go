@@ -35,6 +35,7 @@ type Watch struct {
 	// own is nil until the process has begun, and stays as it is once contested is set.
 	own       *own
 	contested bool
+	taken     bool
 	// replaced is set if the watch has ended on other files, though the record has nothing against them.
 	replaced bool
 	waited   bool
@@ -92,16 +93,11 @@ func (w *Watch) check() (*survey, error) {
 	if w.own != nil && !w.contested && !other && slices.Equal(s.found, w.own.found) {
 		s.missing = nil // the process knows better than a record
 	}
-	if other && !w.contested {
-		contested := slices.Clone(w.own.now)
-		for i := range contested {
-			contested[i].Contested, contested[i].Only = true, w.own.volumes[i]
-		}
-		if err := config.WriteRecord(s.kept.path, contested); err != nil {
+	// Only an operator deletes the record. One that says anything else is damaged.
+	if _, err := os.Lstat(s.kept.path); other && !w.taken && (!w.contested || !os.IsNotExist(err)) {
+		if err := w.contest(s); err != nil {
 			return nil, w.unsure("another volume has been mounted, and it cannot record that", err)
 		}
-		w.contested = true
-		return w.check()
 	}
 	switch {
 	case s.missing != nil:
@@ -117,12 +113,31 @@ func (w *Watch) check() (*survey, error) {
 	return s, nil
 }
 
+// contest records that only the files which the process began with are the replica's.
+func (w *Watch) contest(s *survey) error {
+	contested := slices.Clone(w.own.now)
+	for i := range contested {
+		contested[i].Contested, contested[i].Only = true, w.own.volumes[i]
+		if i < 2 && s.volumes[i] == w.own.volumes[i] && s.found[i] != w.own.found[i] { // the record's own volume has changed too
+			contested[i].Only = w.own.found[i]
+		}
+	}
+	if !slices.Equal(s.kept.record, contested) {
+		if err := config.WriteRecord(s.kept.path, contested); err != nil {
+			return err
+		}
+	}
+	w.contested, s.kept.record, s.missing = true, contested, nil
+	s.expect(w, contested, s.lastResort())
+	return nil
+}
+
 // leadsElsewhere reports whether a path leads to other files than the process began with. An empty file system
 // in place of a volume is only a wiped disk, and a new start would cost the state in memory.
 func (w *Watch) leadsElsewhere(s *survey, infos []fs.FileInfo) bool {
 	for i, now := range s.found {
 		was := w.own.found[i]
-		other := now.Point != was.Point || now.Root != was.Root || onOtherDevices(infos[i], w.own.infos[i])
+		other := now.Point != was.Point || now.Root != was.Root || now.Covers > was.Covers || onOtherDevices(infos[i], w.own.infos[i])
 		if other && (mayHaveFiles(w.paths[i]) || errors.Is(s.missing, ErrHidden)) {
 			return true
 		}
@@ -177,10 +192,11 @@ func (w *Watch) Renew() error {
 		return err
 	}
 	if w.own != nil {
+		w.label(s)
 		_, err = s.save()
 		return err
 	}
-	if s.mayBeAnother(w.waited) {
+	if w.needsBoot(s) {
 		if err := w.boot(); err != nil {
 			return w.unsure("its volumes have changed", err)
 		}
@@ -193,14 +209,6 @@ func (w *Watch) Renew() error {
 	return err
 }
 
-// boot removes the copy of the mark in the run directory. That is of other files, and would hide the mark of these.
-func (w *Watch) boot() error {
-	if _, err := os.Lstat(w.runFile); err != nil {
-		return nil //nolint:nilerr // then no start can read it either
-	}
-	return os.RemoveAll(w.runFile)
-}
-
 // Take gives hidden files up for those that hide them, as a boot. Those are an old or an empty disk, so others must
 // have all that the replica stored. No file may be open.
 func (w *Watch) Take() error {
@@ -211,10 +219,11 @@ func (w *Watch) Take() error {
 		return cmp.Or(err, ErrChanged)
 	}
 	w.contested = true
-	if err := w.boot(); err != nil {
-		return err
+	if err = w.boot(); err == nil {
+		err = config.WriteRecord(s.kept.path, s.now)
 	}
-	return config.WriteRecord(s.kept.path, s.now)
+	w.taken = err == nil
+	return err
 }
 
 // Hidden returns other paths to the mark and the data directory that the process began with, if a volume has been mounted
