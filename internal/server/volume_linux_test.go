@@ -411,7 +411,6 @@ func runOnOldFiles(t *testing.T) ([]*member, []volume) {
 	start(group...)
 	group[0].put("k", "v")
 	agree(t, group...)
-	time.Sleep(reviewInterval) // for its seal to reach the marks
 	powerOff(group...)
 	for i, m := range group {
 		m.goesOnWithout(volumes[i])

@@ -15,7 +15,7 @@ most with a writer whose confirmed keys were all read back. A volume was a tmpfs
 | Three replicas with volumes restart with damaged records | an epoch, 9 times of 9 | once, when killed within a second of the first start |
 
 **Found and open.** A late disk whose only newer writes came just before a power cut is overwritten, and not set aside: 5 runs of 5, and 2 of 2 with the release before. With 0.2 s between the write and the cut it was set aside.
-The mark has no seal on such a write, and to set aside every unsealed tail would raise an alert for writes that nobody confirmed. It is in [LIMITS](../../docs/LIMITS.md).
+The mark has no seal on such a write, and to set aside every unsealed tail would raise an alert for writes that nobody confirmed. It [has been mended since](../bugs/a-late-disk-dropped-a-write-that-it-had-not-sealed.md).
 
 **Held:**
 

@@ -1,12 +1,10 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
@@ -156,7 +154,7 @@ func TestADiskThatARollCallDidNotSeeSetsItsSealedWritesAside(t *testing.T) {
 }
 
 // The mark gets a write's seal a moment after the client gets its answer.
-func TestKnownBugADiskThatARollCallDidNotSeeDropsAWriteThatItHadNotSealed(t *testing.T) {
+func TestADiskThatARollCallDidNotSeeSetsAsideAWriteThatItHadNotSealed(t *testing.T) {
 	tell(t, Options{Replicas: 3}, func(g *stage) {
 		g.Put("feeder/6")
 		g.Run(time.Second)
@@ -177,10 +175,24 @@ func TestKnownBugADiskThatARollCallDidNotSeeDropsAWriteThatItHadNotSealed(t *tes
 		g.Swap(holder, latest)
 		g.ConvergesWithin(bound)
 		g.Demand(!g.Has(put), "the group has kept the write")
-		var wrong error
-		if len(g.Histories(holder)) == 0 {
-			wrong = errors.New("the write is not set aside")
+		g.Demand(len(g.Histories(holder)) > 0, "the write is not set aside")
+	})
+}
+
+// A leader that is cut off has entries that no other log has, and at a higher position than the log that wins.
+func TestABlackoutSetsNoTailAsideThatItsRollCallSaw(t *testing.T) {
+	variants(t, Options{Replicas: 5}, map[string]bool{"all in touch": false, "the leader was cut off": true}, func(g *stage, cut bool) {
+		g.KeepWriting()
+		g.Run(300 * time.Millisecond)
+		if cut {
+			g.CutOff(g.Cast()[0])
+			g.Run(g.between(0, time.Second))
 		}
-		knownbug.Shows(t, wrong)
+		g.PowerCycle(g.nodes...)
+		g.Heal()
+		g.ConvergesWithin(bound)
+		g.StopWriting()
+		g.CalledTheRoll(1)
+		g.SetNothingAside(g.nodes...)
 	})
 }
