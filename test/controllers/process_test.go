@@ -5,6 +5,7 @@ package controllers
 import (
 	"bytes"
 	"os"
+	"os/exec"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -62,6 +63,21 @@ func TestAFollowerGoesOnInParentAndChild(t *testing.T) {
 		s.put("k", "2")
 		c.hears("value 2")
 	})
+}
+
+func TestPythonForksAtAwkwardMoments(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"daemon", "callback", "handshakes"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			g := startGroup(t, 1, true)
+			program := exec.Command(os.Getenv("BUILT")+"/venv/bin/python", "testdata/forks.py", name)
+			program.Env = append(os.Environ(), g.environment("client", g.Endpoints())...)
+			if output, err := program.CombinedOutput(); err != nil {
+				t.Fatalf("%v\n%s", err, output)
+			}
+		})
+	}
 }
 
 // Python 3.10 times the waits of its threads by the wall clock.

@@ -11,6 +11,7 @@ enum {
     LOOK_UP_MS = 6000,         /* A resolver gives a dead name server 5 s. */
     STREAM_PATIENCE_MS = 1200, /* A replica that is in touch with its group says something twice a second. */
     PROBE_PATIENCE_MS = 4000,  /* Nothing is known of the path yet, and to wait for one endpoint holds up no other. */
+    QUIET_LINES = 4,           /* without news, by which a stream has caught up */
     SLOWEST_LINK = 64,         /* bytes a millisecond */
     MAX_UNTAKEN = 64 << 20,
     READ_AHEAD = 256 << 10, /* of a stream, if that holds a whole line */
@@ -372,6 +373,8 @@ static bool silent_too_long(const struct call *call, int64_t now) {
         return false; /* It cannot go elsewhere, so it may as well wait. */
     if (attempt->paused)
         return false;
+    if (attempt->quiet_lines >= QUIET_LINES) /* Lines now come on time, however slow the path. */
+        return now - attempt->heard >= STREAM_PATIENCE_MS;
     int64_t at_first = call->kind == STREAM  ? STREAM_PATIENCE_MS
                        : call->kind == PROBE ? PROBE_PATIENCE_MS
                                              : PATIENCE_MS;

@@ -57,6 +57,7 @@ struct attempt {
     size_t lines_end; /* where the last whole line ends */
     bool paused;      /* until the watch has taken more */
     uint64_t lines;
+    uint64_t quiet_lines; /* which had no news */
     char trouble[CURL_ERROR_SIZE];
 };
 

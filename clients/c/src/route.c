@@ -15,7 +15,9 @@ static int64_t doubling(const struct call *call, size_t most) {
 /* A minority may hang. After a silent majority the path may be to blame, so the next replica gets longer. */
 int64_t khi_patience(const struct call *call, int64_t at_first) {
     bool suspects_path = call->silences % (majority(call) + 1) == majority(call);
-    int64_t learnt = khi_min(3 * call->client->usual_wait, LONGEST_LEARNT_MS);
+    int64_t usual = call->client->usual_wait, left = call->deadline - call->attempt.began;
+    int64_t learnt = khi_min(3 * usual, LONGEST_LEARNT_MS);
+    learnt = khi_min(learnt, khi_max(usual, left / 3)); /* which leaves time for another replica */
     return (at_first + learnt) * khi_max(doubling(call, 3), suspects_path ? 4 : 1);
 }
 

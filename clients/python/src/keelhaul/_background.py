@@ -18,6 +18,10 @@ P = ParamSpec("P")
 STEADY_TIMEOUTS = sys.platform == "win32" or bool(sysconfig.get_config_var("HAVE_SEM_CLOCKWAIT"))
 TIME_TO_EXEC = 0.1  # seconds
 
+# A fork waits for this. Hold it around work that takes locks which a child cannot replace, and never for the network.
+no_fork = threading.RLock()
+_this_thread = threading.local()
+
 
 def now() -> float:
     """Seconds on a clock that cannot be set. On Linux it runs on while the machine is suspended."""
@@ -46,7 +50,11 @@ def event_like(inherited: threading.Event) -> threading.Event:
 
 
 def start(work: Callable[P, None], *args: P.args, **kwargs: P.kwargs) -> None:
-    threading.Thread(target=work, args=args, kwargs=kwargs, name=f"keelhaul {work.__qualname__}", daemon=True).start()
+    def run() -> None:
+        _this_thread.work = work
+        work(*args, **kwargs)
+
+    threading.Thread(target=run, name=f"keelhaul {work.__qualname__}", daemon=True).start()
 
 
 def call_back(callback: Callable[P, object] | None, *args: P.args, **kwargs: P.kwargs) -> None:
@@ -73,7 +81,8 @@ _inheritable: weakref.WeakSet[Inheritable] = weakref.WeakSet()
 
 
 def _after_fork() -> None:
-    works = [work for one in list(_inheritable) for work in one._part_from_parent()]
+    going_on = getattr(_this_thread, "work", None)  # if a callback has forked
+    works = [work for one in list(_inheritable) for work in one._part_from_parent() if work != going_on]
 
     def resume() -> None:
         time.sleep(TIME_TO_EXEC)  # A child that only starts another program should run no callback.
@@ -85,4 +94,5 @@ def _after_fork() -> None:
 
 
 if sys.platform != "win32":
+    os.register_at_fork(before=no_fork.acquire, after_in_parent=no_fork.release, after_in_child=no_fork.release)
     os.register_at_fork(after_in_child=_after_fork)

@@ -70,11 +70,13 @@ class Route:
     def _rounds(self) -> int:
         return self._failures // len(self._transport.addresses)
 
-    def patience(self, at_first: float) -> float:
+    def patience(self, at_first: float, left: float = math.inf) -> float:
         """A minority may hang. After a silent majority the path may be to blame, so the next replica gets longer."""
         suspects_path = self._silences % (self._majority + 1) == self._majority
         doublings = min(max(self._rounds, 2 * suspects_path), 3)
-        return (at_first + min(3 * self._transport.pace.usual, 7)) * (1 << doublings)
+        usual = self._transport.pace.usual
+        learnt = min(3 * usual, 7, max(usual, left / 3))  # which leaves time for another replica
+        return (at_first + learnt) * (1 << doublings)
 
     def answered(self, waited: float | None = None) -> None:
         """Give the wait only if it was for the path and the group alone."""

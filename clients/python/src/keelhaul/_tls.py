@@ -2,10 +2,13 @@
 
 import os
 import re
+import selectors
 import ssl
 from dataclasses import dataclass
+from http.client import HTTPConnection
 from typing import NoReturn
 
+from ._background import no_fork, now
 from ._route import ShutOut
 
 File = str | os.PathLike[str]
@@ -21,6 +24,10 @@ class Credentials:
     key: File | None
 
     def load(self) -> ssl.SSLContext:
+        with no_fork:
+            return self._load()
+
+    def _load(self) -> ssl.SSLContext:
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.minimum_version = ssl.TLSVersion.TLSv1_3
         files = f"ca {self.ca}"
@@ -35,6 +42,49 @@ class Credentials:
         except OSError as error:
             raise OSError(f"cannot load {files} as PEM in ASCII or UTF-8: {error}") from error
         return context
+
+
+class SecureConnection(HTTPConnection):
+    """Computes its handshake in steps, between which the program may fork with none of OpenSSL's locks taken."""
+
+    sock: ssl.SSLSocket
+
+    def __init__(self, address: str, patience: float, context: ssl.SSLContext) -> None:
+        super().__init__(address, timeout=patience)
+        self._patience = patience
+        self._context = context
+
+    def connect(self) -> None:
+        super().connect()
+        try:
+            with no_fork:
+                self.sock = self._context.wrap_socket(
+                    self.sock, server_hostname=self.host, do_handshake_on_connect=False
+                )
+            self._shake_hands()
+        except BaseException:
+            self.close()
+            raise
+
+    def _shake_hands(self) -> None:
+        deadline = now() + self._patience
+        self.sock.setblocking(False)
+        while awaited := self._step():
+            with selectors.DefaultSelector() as selector:
+                selector.register(self.sock, awaited)
+                if not selector.select(deadline - now()):
+                    raise TimeoutError("the handshake timed out")
+        self.sock.settimeout(self._patience)
+
+    def _step(self) -> int:
+        try:
+            with no_fork:
+                self.sock.do_handshake()
+        except ssl.SSLWantReadError:
+            return selectors.EVENT_READ
+        except ssl.SSLWantWriteError:
+            return selectors.EVENT_WRITE
+        return 0
 
 
 def _no_passphrase() -> NoReturn:

@@ -1,6 +1,7 @@
 """Gets one call answered by some replica: connections, checksums, failover and rising stamps."""
 
 import base64
+import encodings.idna  # noqa: F401 - or the first look-up would, and a fork might leave that import locked
 import enum
 import hashlib
 import json
@@ -16,13 +17,13 @@ import weakref
 from collections.abc import Callable, Sequence
 from concurrent import futures
 from contextlib import suppress
-from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
+from http.client import HTTPConnection, HTTPException, HTTPResponse
 
 from ._background import Inheritable, event_like, now, start, wait
 from ._endpoints import Answer, Census, addresses_of
 from ._errors import Refused, Unavailable, UnknownOutcome
 from ._route import TROUBLES, Busy, Damaged, Declined, Pace, Route, ShutOut
-from ._tls import Credentials, explained
+from ._tls import Credentials, SecureConnection, explained
 from ._values import Json, Stamp, stamp_field, stamp_of
 
 MAX_REQUEST = 4 << 20
@@ -89,11 +90,12 @@ class Transport(Inheritable):
         self.closed, self.news = event_like(self.closed), threading.Condition()
         while self._idle:
             self._idle.pop().close()
-        # A watch or a lost thread may still use or close the others, so their numbers must stay taken.
-        with socket.socket() as unconnected:
-            for used in list(self._used):
-                if used.fileno() >= 0:
-                    os.dup2(unconnected.fileno(), used.fileno(), inheritable=False)
+        # A watch may still use or close the others, when their numbers have become those of the program's files.
+        for used in list(self._used):
+            with suppress(OSError):
+                os.close(used.detach())
+            with suppress(OSError):
+                used.shutdown(socket.SHUT_RDWR)  # This fails, but drops TLS's own copy of the number.
         return []
 
     @property
@@ -132,8 +134,8 @@ class Transport(Inheritable):
             request = Request(name, fields, self.stamp)
             address, connection, sent, began = self.home, None, None, now()
             try:
-                patience = route.patience(1 + len(request.body) / SLOWEST_LINK)
                 left = max(deadline - began, 0.001)
+                patience = route.patience(1 + len(request.body) / SLOWEST_LINK, left)
                 connection = self.connect(address, min(patience, left), left)
                 left = max(deadline - now(), 0.001)
                 # A plain write cannot go elsewhere, so it may as well wait.
@@ -209,7 +211,7 @@ class Transport(Inheritable):
         except OSError as error:
             raise ShutOut("certificate", str(error)) from error
         if context:
-            connection = HTTPSConnection(address, timeout=patience, context=context)
+            connection = SecureConnection(address, patience, context)
         else:
             connection = HTTPConnection(address, timeout=patience)
         try:

@@ -12,6 +12,7 @@ from ._transport import Request, Transport, parsed, refusal_of
 from ._values import Change, Json, Stamp, entry_of, key_of, stamp_field, stamp_of
 
 SILENCE = 1.2  # seconds; a replica that is in touch with its group says something twice a second
+QUIET = 4  # lines without news, by which a stream has caught up. Lines then come on time, however slow the path.
 MAX_LINE = 16 << 20
 
 
@@ -63,10 +64,12 @@ def _lines(transport: Transport, route: Route, address: str, request: Request) -
         if response.status != 200:
             refusal = refusal_of(transport.receive(request, response, now() + transport.timeout))
             raise ShutOut(refusal.code, refusal.args[1]) if refusal.code == "revoked" else refusal
+        quiet = 0
         for number in itertools.count(1):
-            socket.settimeout(route.patience(SILENCE))
+            socket.settimeout(SILENCE if quiet >= QUIET else route.patience(SILENCE))
             text = response.readline(MAX_LINE).removesuffix(b"\n")
             head, _, rest = text.partition(b",")
             if head != b'{"crc":"%08x"' % zlib.crc32(rest) or (line := parsed(text))["n"] != str(number):
                 raise Damaged("a line of the watch is damaged or missing")
+            quiet += not line.get("entries") and not line.get("events")
             yield line

@@ -1,0 +1,103 @@
+"""Forks at awkward moments. The argument names the case, which fails by raising."""
+
+import os
+import queue
+import signal
+import sys
+import tempfile
+import threading
+import time
+import traceback
+from collections.abc import Callable
+
+import keelhaul
+
+PATIENCE = 60  # seconds
+
+
+def expect(holds: object, trouble: str) -> None:
+    if not holds:
+        raise RuntimeError(trouble)
+
+
+def in_child(work: Callable[[], object]) -> None:
+    if child := os.fork():
+        expect(os.waitpid(child, 0)[1] == 0, "a child failed, or hung")
+        return
+    signal.alarm(PATIENCE)
+    try:
+        work()
+    except BaseException:
+        traceback.print_exc()
+        os._exit(1)
+    os._exit(0)
+
+
+def daemon(kh: keelhaul.Client) -> None:
+    """It closes every descriptor, opens files that take their numbers, and forks again."""
+    changes = kh.watch("k")
+    next(changes)
+
+    def first() -> None:
+        os.closerange(3, 64)
+        with tempfile.TemporaryFile() as file:
+            copies = [os.dup(file.fileno()) for _ in range(64)]
+
+            def second() -> None:
+                kh.put("k", "1")
+                expect(next(changes).entries[0].value == b"1", "the watch missed a change")
+                expect(all(os.path.sameopenfile(copy, file.fileno()) for copy in copies), "a file was taken away")
+
+            in_child(second)
+
+    in_child(first)
+
+
+def callback(kh: keelhaul.Client) -> None:
+    """A child that is forked in a callback must not apply an older value after a newer one."""
+    parent = os.getpid()
+    children: queue.SimpleQueue[int] = queue.SimpleQueue()
+    applied: list[bytes] = []
+
+    def apply(value: bytes | None) -> None:
+        if value is None:
+            children.put(os.fork())
+            if os.getpid() != parent:
+                signal.alarm(PATIENCE)
+                kh.put("k", "1")
+        elif os.getpid() != parent:
+            if value == b"1":
+                kh.put("k", "2")
+                time.sleep(2)
+            applied.append(value)
+            if len(applied) == 2:
+                os._exit(applied != [b"1", b"2"])
+
+    kh.follow("k", apply, refresh=0.2)
+    expect(os.waitpid(children.get(), 0)[1] == 0, "the child applied values out of order")
+
+
+def handshakes(kh: keelhaul.Client) -> None:
+    """A thread that is inside OpenSSL at the fork leaves its locks taken."""
+    done = threading.Event()
+
+    def connect() -> None:
+        while not done.is_set():
+            with keelhaul.Client(timeout=PATIENCE) as other:
+                other.get("k")
+
+    threads = [threading.Thread(target=connect) for _ in range(3)]
+    for thread in threads:
+        thread.start()
+    try:
+        until = time.monotonic() + 10
+        while time.monotonic() < until:
+            in_child(lambda: kh.get("k"))
+    finally:
+        done.set()
+        for thread in threads:
+            thread.join()
+
+
+with keelhaul.Client(timeout=PATIENCE) as client:
+    {"daemon": daemon, "callback": callback, "handshakes": handshakes}[sys.argv[1]](client)
