@@ -9,6 +9,7 @@ import threading
 import time
 import traceback
 from collections.abc import Callable
+from pathlib import Path
 
 import keelhaul
 
@@ -77,27 +78,23 @@ def callback(kh: keelhaul.Client) -> None:
     expect(os.waitpid(children.get(), 0)[1] == 0, "the child applied values out of order")
 
 
-def handshakes(kh: keelhaul.Client) -> None:
-    """A thread that is inside OpenSSL at the fork leaves its locks taken."""
-    done = threading.Event()
+def certificates(kh: keelhaul.Client) -> None:
+    """A thread that is inside OpenSSL at the fork may leave its locks taken. A pipe keeps one there."""
+    written = threading.Event()
+    with tempfile.TemporaryDirectory() as folder:
+        pipe = Path(folder, "ca.crt")
+        os.mkfifo(pipe)
+        threading.Thread(target=lambda: keelhaul.Client(ca=pipe)).start()
+        writer = pipe.open("wb")
 
-    def connect() -> None:
-        while not done.is_set():
-            with keelhaul.Client(timeout=PATIENCE) as other:
-                other.get("k")
+        def write() -> None:
+            written.set()
+            with writer:
+                writer.write(Path(os.environ["KEELHAUL_CACERT"]).read_bytes())
 
-    threads = [threading.Thread(target=connect) for _ in range(3)]
-    for thread in threads:
-        thread.start()
-    try:
-        until = time.monotonic() + 10
-        while time.monotonic() < until:
-            in_child(lambda: kh.get("k"))
-    finally:
-        done.set()
-        for thread in threads:
-            thread.join()
+        threading.Timer(1, write).start()
+        in_child(lambda: expect(written.is_set() and not kh.get("k"), "it forked while a thread was in OpenSSL"))
 
 
 with keelhaul.Client(timeout=PATIENCE) as client:
-    {"daemon": daemon, "callback": callback, "handshakes": handshakes}[sys.argv[1]](client)
+    {"daemon": daemon, "callback": callback, "certificates": certificates}[sys.argv[1]](client)

@@ -8,6 +8,7 @@ import threading
 import time
 import weakref
 from collections.abc import Callable
+from pathlib import Path
 from typing import ParamSpec
 
 log = logging.getLogger("keelhaul")
@@ -21,6 +22,7 @@ TIME_TO_EXEC = 0.1  # seconds
 # A fork waits for this. Hold it around work that takes locks which a child cannot replace, and never for the network.
 no_fork = threading.RLock()
 _this_thread = threading.local()
+_ending: list[Path] = []  # where Linux shows the threads that have done their work
 
 
 def now() -> float:
@@ -52,7 +54,11 @@ def event_like(inherited: threading.Event) -> threading.Event:
 def start(work: Callable[P, None], *args: P.args, **kwargs: P.kwargs) -> None:
     def run() -> None:
         _this_thread.work = work
-        work(*args, **kwargs)
+        try:
+            work(*args, **kwargs)
+        finally:
+            with no_fork:
+                _ending[:] = [*filter(os.path.exists, _ending), Path(f"/proc/self/task/{threading.get_native_id()}")]
 
     threading.Thread(target=run, name=f"keelhaul {work.__qualname__}", daemon=True).start()
 
@@ -80,6 +86,14 @@ class Inheritable:
 _inheritable: weakref.WeakSet[Inheritable] = weakref.WeakSet()
 
 
+def _before_fork() -> None:
+    """OpenSSL takes a lock in a thread's very last moment, after all of Python's code."""
+    no_fork.acquire()
+    deadline = now() + 1
+    while any(map(os.path.exists, _ending)) and now() < deadline:
+        time.sleep(0.001)
+
+
 def _after_fork() -> None:
     going_on = getattr(_this_thread, "work", None)  # if a callback has forked
     works = [work for one in list(_inheritable) for work in one._part_from_parent() if work != going_on]
@@ -94,5 +108,5 @@ def _after_fork() -> None:
 
 
 if sys.platform != "win32":
-    os.register_at_fork(before=no_fork.acquire, after_in_parent=no_fork.release, after_in_child=no_fork.release)
+    os.register_at_fork(before=_before_fork, after_in_parent=no_fork.release, after_in_child=no_fork.release)
     os.register_at_fork(after_in_child=_after_fork)
