@@ -1,14 +1,24 @@
 package config
 
 import (
+	"errors"
+	"io/fs"
 	"net"
 	"os"
+	"syscall"
 )
 
 // LandmarkFile returns the path of the file that has the group's last epoch, and outlives the replica's data.
 func (c *Config) LandmarkFile() string { return c.kept("epoch") }
 
 // A note is an empty file beside the keys. It says something of the group that must outlive the replica's data.
+
+// MayHaveLongRevisions reports whether the group may have had revisions of 16 digits: the setting says so, or
+// the note that format 6 left in place of a landmark does, or it cannot tell.
+func (c *Config) MayHaveLongRevisions() bool {
+	_, err := os.Lstat(c.kept("long-revisions"))
+	return !c.ShortRevisions || !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR)
+}
 
 // FoundedApartNote returns the path of the note that no machine had most of the founders. Such a group has never served in epoch 1.
 func (c *Config) FoundedApartNote() string { return c.kept("founded-apart") }

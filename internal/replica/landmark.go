@@ -16,7 +16,7 @@ const landmarkCopies, landmarkBlock = 2, disk.Block
 
 // readLandmarks returns the copies that can be decoded. The node verifies them, and can do without.
 func readLandmarks(c *Config) (found []protocol.Landmark) {
-	file, err := c.Keys.Open(c.LandmarkName)
+	file, err := disk.ReadOnly(c.Keys).Open(c.LandmarkName)
 	if err != nil {
 		return nil
 	}

@@ -21,6 +21,11 @@ import (
 
 func TestRestoredRevisionsOf16DigitsDoNotFallIfAllDataIsLost(t *testing.T) {
 	slow.Test(t)
+	longRevisionsOutliveAWipe(t, func(string) {})
+}
+
+// longRevisionsOutliveAWipe lets meanwhile change the directory beside the keys, while the replica is stopped.
+func longRevisionsOutliveAWipe(t *testing.T, meanwhile func(kept string)) {
 	path := filepath.Join(t.TempDir(), "backup")
 	file, err := os.Create(path)
 	must(t, err)
@@ -35,11 +40,27 @@ func TestRestoredRevisionsOf16DigitsDoNotFallIfAllDataIsLost(t *testing.T) {
 	must(t, err)
 	stop(m)
 	must(t, errors.Join(os.RemoveAll(m.DataDir), os.Remove(m.Mark), os.Remove(RunFile(m.Config))))
+	meanwhile(filepath.Dir(m.LandmarkFile()))
 	start(m)
 	agree(t, m)
 	after, err := m.native().Do(t.Context(), client.Get("k"))
 	if must(t, err); after.Stamp.Index < before.Stamp.Index {
 		t.Errorf("the index fell from %d to %d", before.Stamp.Index, after.Stamp.Index)
+	}
+}
+
+// Format 6 kept no landmark, but an empty file.
+func TestAnEarlierReleasesNoteOf16DigitsStillRaisesTheIndex(t *testing.T) {
+	m := startGroup(t, 1)[0]
+	stop(m)
+	must(t, errors.Join(os.RemoveAll(m.DataDir), os.Remove(m.Mark), os.Remove(RunFile(m.Config)), os.RemoveAll(m.LandmarkFile())))
+	kept := filepath.Dir(m.LandmarkFile())
+	must(t, errors.Join(os.MkdirAll(kept, 0o700), os.WriteFile(filepath.Join(kept, m.GroupName()+".long-revisions"), nil, 0o600)))
+	start(m)
+	agree(t, m)
+	read, err := m.native().Do(t.Context(), client.Get("k"))
+	if must(t, err); read.Stamp.Index < timeline.Short {
+		t.Errorf("the index is %d", read.Stamp.Index)
 	}
 }
 

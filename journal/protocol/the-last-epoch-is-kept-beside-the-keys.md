@@ -12,7 +12,7 @@
 2. *The epoch's first entry.* Only its leader signs it, and it does not show that the epoch was ever sealed. A provisional reset must give up nothing.
 3. *Any entry with the seal on it.* Every entry has the lineage, and the seal covers the entry's hash. A majority has signed all but the headroom, which is clamped.
 
-**Choice.** The third, which we call a *landmark*. The seal replaces the note of 16 digits.
+**Choice.** The third, which we call a *landmark*. The seal replaces the note of 16 digits, which is still read where format 6 left one.
 
 **The ceiling.** A fixed headroom that lasts for minutes is 30 million, which is 300 s of the timeline. Each blackout would put the index that far ahead of the clocks, and so spoil them as the last resort.
 So it begins at 50,000, half a second of the line, and grows by the epoch's writes. A landmark is renewed when half is used: 16 times in the first 30 million writes, and then once in 15 million.
