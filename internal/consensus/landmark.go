@@ -59,7 +59,6 @@ func (s *landmarks) isNews(env *environment, l *Landmark) bool {
 func (s *landmarks) learn(env *environment, l *Landmark) {
 	if s.isNews(env, l) {
 		s.latest = *l
-		s.keep(env)
 	}
 }
 
@@ -96,9 +95,23 @@ func (s *landmarks) tick(env *environment, peers *peerTable, confirmed *AppliedS
 	}
 	s.asked.up()
 	latest := s.verified(env)
-	if unanswered := s.kept != latest.Ceiling(); latest.Seal.Position != 0 && (s.asked >= landmarkReview || unanswered && s.asked >= oneSecond) {
+	// The disk bears witness to the epoch that this replica saw. A peer's word for a later one stays in memory.
+	witnessed := latest.Seal.Position != 0 && latest.Seal.Epoch <= max(confirmed.Epoch, s.kept.Epoch)
+	if unanswered := s.kept != latest.Ceiling(); witnessed && (s.asked >= landmarkReview || unanswered && s.asked >= oneSecond) {
 		s.keep(env)
 	}
+}
+
+// lineage returns that of the latest landmark, unless a majority has kept landmarks of epochs below it. Then its reset
+// never answered, or was abandoned, and the entries that it would give up may have been confirmed since.
+func (s *landmarks) lineage(env *environment, peers *peerTable) Lineage {
+	lineage := s.verified(env).Entry.Lineage
+	if env.isMajority(peers.where(env, func(_ Seat, p *peer) bool {
+		return p.present() && p.status.Kept.Epoch != 0 && p.status.Kept.Epoch < lineage.Epoch
+	})) {
+		return Lineage{}
+	}
+	return lineage
 }
 
 // renewLandmark makes a landmark of the latest seal, if that is of another epoch or nears the ceiling. The epoch may be
@@ -118,17 +131,22 @@ func (n *Node) renewLandmark() {
 // may have seen that the entries beyond were given up, so those must not come back. If there is no such epoch, it returns nil.
 //
 // An epoch that began with nothing gave up all, and the entry is then zero. That counts only beside a blank majority: one that has the
-// old history again has had its volumes mounted or its disks put back, to recover that very history.
+// old history again has had its volumes mounted or its disks put back, to recover that very history. So has a group
+// in which nobody has a mark to go with it.
 func (n *Node) lastKept() *Entry {
 	log, lineage := &n.log, n.lastSealedLineage()
 	switch it := log.at(lineage.Position); {
 	case lineage.Epoch <= log.tip().Epoch || len(log.chain) == 0:
-	case lineage.Empty && n.peers.blankMajority(&n.env):
+	case lineage.Empty && n.peers.blankMajority(&n.env) && n.peers.anyHasMark(&n.env):
 		return new(Entry)
 	case it != nil && it.Certificate.Ballot == lineage.Ballot && it.Position < log.tip().Position && n.env.validEntry(&it.Entry):
 		return &it.Entry
 	}
 	return nil
+}
+
+func (t *peerTable) anyHasMark(env *environment) bool {
+	return t.where(env, func(_ Seat, p *peer) bool { return p.present() && !p.status.Blank() }) != 0
 }
 
 // afterLastKept returns the first entry of an epoch that goes on from the log.
@@ -148,7 +166,7 @@ func (n *Node) afterLastKept() *Entry {
 // lastSealedLineage returns the latest lineage that a landmark or a mark shows to have been sealed.
 func (n *Node) lastSealedLineage() Lineage {
 	env, best := &n.env, n.log.best()
-	lineage := n.landmarks.verified(env).Entry.Lineage
+	lineage := n.landmarks.lineage(env, &n.peers)
 	for _, s := range n.confirmer.knownSeals(env, &n.peers, &n.mark) {
 		if best.Lineage.Epoch > lineage.Epoch && s.Epoch >= best.Lineage.Epoch && env.validSeal(s) && env.validEntry(best) {
 			return best.Lineage

@@ -172,6 +172,30 @@ func TestDisksThatArePutBackAfterAWipeServeTheirData(t *testing.T) {
 	})
 }
 
+func TestDataThatIsPutBackWithoutItsMarkAfterAWipeIsServed(t *testing.T) {
+	t.Parallel()
+	for name, replicas := range map[string]int{"one replica": 1, "three replicas": 3} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, Options{Replicas: replicas}, func(g *stage) {
+				g.AllowUntracedLoss()
+				put := g.Put("feeder/7")
+				g.Run(time.Second)
+				goBack := g.OldDisks()
+				g.Rises(func() { g.Wipe(g.nodes...) })
+				goBack()
+				for _, n := range g.nodes {
+					n.cutPower()
+					n.marks.Restore(disk.NewMemory(0))
+					n.start()
+				}
+				g.Run(protocol.TickInterval)
+				g.ConvergesWithin(bound)
+				g.Reads(put)
+			})
+		})
+	}
+}
+
 // plant gives a stopped replica a landmark of its head, which the signers have sealed after an edit.
 func (g *stage) plant(n *node, edit func(*protocol.Entry, *protocol.Seal), signers ...*protocol.Signer) {
 	e, seal := g.Mark(n).Head, g.Mark(n).Seal
@@ -222,9 +246,11 @@ func TestALandmarkOfAnAbandonedEpochGivesWayToTheGroups(t *testing.T) {
 	tell(t, Options{Replicas: 3}, func(g *stage) {
 		put, cast := g.Put("kept"), g.Cast()
 		aYearOn := func(e *protocol.Entry, _ *protocol.Seal) { e.Certificate.Ballot.Era = (dawn + protocol.Year).Seconds() }
-		g.plant(cast[2], aYearOn, g.signer(0), g.signer(1))
-		cast[2].start()
-		g.Run(3 * time.Second)
+		for _, n := range cast[1:] { // so many that the rest cannot overrule them
+			g.plant(n, aYearOn, g.signer(0), g.signer(1))
+			n.start()
+			g.Run(3 * time.Second)
+		}
 		g.AllowResets()
 		g.Rises(func() { g.Wipe(cast[:2]...) })
 		g.Reads(put)
@@ -261,5 +287,41 @@ func TestALandmarkThatIsLostWhileItsReplicaRunsIsStoredAgain(t *testing.T) {
 		g.LoseLandmarks(g.nodes...)
 		g.Run(11 * time.Second)
 		g.Rises(func() { g.SlowClocks(); g.Wipe(g.nodes...) })
+	})
+}
+
+// AbandonAnEpoch leaves one replica, which is off and wiped, with the landmark of a lossy epoch that fast clocks opened.
+// The other machines go back to before that, and confirm a write in a lower epoch.
+func (g *stage) AbandonAnEpoch(wiped int) (confirmed *operation, stale *node) {
+	g.AllowUntracedLoss()
+	g.Put("kept")
+	g.Run(time.Second)
+	goBack, stale := g.OldMachines(), g.nodes[0]
+	g.ShiftClocks(day, g.nodes...)
+	g.Rises(func() { g.Wipe(g.nodes[:wiped]...) })
+	g.Run(time.Second)
+	landmark := stale.keys.Clone()
+	g.SlowClocks()
+	g.clients = clients{}
+	goBack()
+	g.Run(protocol.TickInterval)
+	g.ConvergesWithin(bound)
+	confirmed = g.Put("confirmed")
+	g.Run(time.Second)
+	stale.cutPower()
+	stale.restore(emptyDisks())
+	stale.keys.Restore(landmark)
+	return confirmed, stale
+}
+
+func TestAMinoritysLandmarkGivesUpNothingAgainstAMajoritys(t *testing.T) {
+	variants(t, Options{Replicas: 5}, map[string]bool{"a blackout": false, "a wiped majority, and an epoch that began empty": true}, func(g *stage, empty bool) {
+		wiped, fault := 3, reboot
+		if empty {
+			wiped, fault = 5, func(nodes ...*node) { g.Wipe(nodes[:2]...); reboot(nodes[2:]...) }
+		}
+		confirmed, stale := g.AbandonAnEpoch(wiped)
+		g.Rises(func() { fault(g.nodes[1:]...); stale.start() })
+		g.Reads(confirmed)
 	})
 }
