@@ -9,6 +9,7 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/timeline"
 )
 
 // LockOptions may be left zero.
@@ -146,7 +147,7 @@ func (l *Lock) acquire(ctx context.Context, grace time.Duration, wait bool) erro
 				return err
 			}
 		default:
-			settled, err := l.settle(ctx, queue.Stamp.Epoch, grace)
+			settled, err := l.settle(ctx, queue.Stamp, grace)
 			if err != nil {
 				return err
 			} else if settled && l.lease.guardWith(l.Held(), queue.Stamp.Epoch) {
@@ -226,12 +227,12 @@ const settleInterval = 500 * time.Millisecond
 // settle reports whether no forgotten holder can still be at work in an epoch. If one can,
 // it waits for a while, and the queue has to be looked at again.
 // A key from before a loss never wins, since the lost writes may have passed the lock to one behind it.
-func (l *Lock) settle(ctx context.Context, epoch uint64, grace time.Duration) (bool, error) {
-	if epoch == 1 {
+func (l *Lock) settle(ctx context.Context, at Stamp, grace time.Duration) (bool, error) {
+	if timeline.IsFirst(at.Epoch, at.Index) {
 		return true, nil
 	}
 	response, err := l.client.Ask(ctx, &pb.Request{Op: &pb.Request_Epochs{Epochs: &pb.EpochsRequest{Lock: []byte(l.name)}}})
-	if err != nil || stampOf(response).Epoch != epoch {
+	if err != nil || stampOf(response).Epoch != at.Epoch {
 		return false, err
 	} else if l.token <= response.GetEpochs().LastLoss() {
 		return false, errLostPlace

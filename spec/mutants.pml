@@ -251,16 +251,10 @@
 #define SET_ASIDE(a, b) (!call[ballot[b].last_call].was_short)
 #endif
 
-/* Disks that hold only the first entry prove that the group has never run. */
-#ifdef NO_TICKETS
-#undef NEVER_RAN
-#define NEVER_RAN(b, tip) true
-#endif
-
-/* One seat's ticket proves it. */
-#ifdef ONE_TICKET
-#undef NEVER_RAN
-#define NEVER_RAN(b, tip) (COUNT(HAS_TICKET, b, tip) > 0)
+/* A new group stays in epoch 1, on tickets that can come back with its disks. */
+#ifdef STAYS_IN_EPOCH_ONE
+#undef EPOCH_OF_ROLL_CALL
+#define EPOCH_OF_ROLL_CALL(b) (ballot[b].base == OPENING(1) -> 0 : ballot[b].era)
 #endif
 
 /* A replica that has missed a reset is a stranger, though its log is a prefix of the group's. */

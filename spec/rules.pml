@@ -103,16 +103,9 @@
 #define LEFT_BEHIND(s, absent) ((absent) != 0 && replica[s].promise != ME.promise)
 #define ALL_MOVED_ON(absent)   (PRECAUTION && (absent) == 0)
 
-/* Every reset opens a new epoch, and so does every roll call, unless a majority proves that the group has never run.
- * A seat's ticket lasts as long as its first incarnation, and no old disk brings it back. */
+/* Every reset opens a new epoch, and so does every roll call, even a new group's. Tickets decide only the index. */
 #define EPOCH_OF_RESET(b)     ballot[b].era
-#ifdef TICKETS
-#define HAS_TICKET(s, b, tip) (WITNESS(b, s) == 0 && LEVEL(s, b, tip))
-#define NEVER_RAN(b, tip)     MAJORITY(HAS_TICKET, b, tip)
-#define EPOCH_OF_ROLL_CALL(b) (ballot[b].base == OPENING(1) && NEVER_RAN(b, OPENING(1)) -> 0 : ballot[b].era)
-#else
 #define EPOCH_OF_ROLL_CALL(b) ballot[b].era
-#endif
 
 /* An epoch ends in digits of a nonce, for which the ballot that opened it stands here. */
 #define DIGITS(b)        (ballot[b].last_reset > ballot[b].last_call -> ballot[b].last_reset : ballot[b].last_call)

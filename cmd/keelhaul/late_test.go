@@ -17,6 +17,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/base/slow"
+	"github.com/keelhaul/keelhaul/internal/base/timeline"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
@@ -83,6 +84,7 @@ func TestLateSurvivorsExportABackupWithEveryKey(t *testing.T) {
 		}
 	}
 	await("all serve", agree(g.Endpoints()))
+	firstEpoch := cluster.ReadStatus(g.Endpoints()[0]).Epoch
 	fill("old/")
 	await("all have every key", agree(g.Endpoints()))
 	// A replica applies a write before its own disk has it, and saves a checkpoint in the background.
@@ -139,7 +141,7 @@ func TestLateSurvivorsExportABackupWithEveryKey(t *testing.T) {
 	if strings.Contains(name, strings.Repeat("0", 32)) {
 		t.Fatalf("%s has no checkpoint, so this tests too little", name)
 	}
-	if out := run("export", "--config", config.Path(g.Dir(), 8), file); !strings.Contains(out, "ends in ballot 1.") {
+	if out := run("export", "--config", config.Path(g.Dir(), 8), file); !strings.Contains(out, fmt.Sprintf("ends in ballot %d.", timeline.Era(firstEpoch))) {
 		t.Errorf("the export does not say how it ranks: %s", out)
 	}
 	list := exportCommand()

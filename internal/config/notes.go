@@ -20,7 +20,7 @@ func (c *Config) MayHaveLongRevisions() bool {
 	return !c.ShortRevisions || !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR)
 }
 
-// FoundedApartNote returns the path of the note that no machine had most of the founders. Such a group has never served in epoch 1.
+// FoundedApartNote returns the path of the note that no machine had most of the founders. Such a group has never had small revisions.
 func (c *Config) FoundedApartNote() string { return c.kept("founded-apart") }
 
 // FoundedApart reports whether that note is there.

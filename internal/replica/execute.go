@@ -8,6 +8,10 @@ import (
 // execute runs a record on the store. In a group of one no peer would notice a bit that flips meanwhile,
 // so its batches are undone and run again, and repeatable says whether that gave the same root.
 func (m *stateMachine) execute(record *protocol.Record) (outcome kv.Outcome, repeatable bool) {
+	if record.Founds() {
+		m.chainRoot()
+		return m.kv.Found(record.Epoch), true
+	}
 	if reset := record.Reset; record.Resets() {
 		m.chainRoot()
 		return m.kv.Reset(kv.Reset{

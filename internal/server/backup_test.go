@@ -100,7 +100,7 @@ func TestBackupUnderLoadAndRestore(t *testing.T) {
 		into[0].says("restored 105 keys", "restore", file, "--replace")
 		stop()
 		load.Wait()
-		into[0].says("restored a backup of epoch 1", "epochs")
+		into[0].says(fmt.Sprint("restored a backup of epoch ", last.Epoch), "epochs")
 		agree(t, into...)
 		r, err := into[0].native().Do(ctx, client.Txn(client.Get("a"), client.Get("z"), client.Get("later"), client.Get("lock"), client.Get("large")))
 		must(t, err)

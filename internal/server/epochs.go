@@ -20,6 +20,8 @@ import (
 // epochKinds is what the group's records say of one epoch. It is only for display.
 type epochKinds struct {
 	epoch uint64
+	// rollCall is set if its record is a roll call's. A group's first epoch has no record.
+	rollCall bool
 	// lastReset is the latest epoch that no roll call opened. It is 1 if none is on record.
 	lastReset uint64
 	// gaps are those of the latest roll calls.
@@ -30,9 +32,9 @@ type epochKinds struct {
 const shownGaps = 8
 
 // kinds returns nil unless the records of an epoch have been read.
-func (s *server) kinds(epoch uint64) *epochKinds {
-	if epoch == 1 {
-		return &epochKinds{epoch: 1, lastReset: 1}
+func (s *server) kinds(epoch, index uint64) *epochKinds {
+	if timeline.IsFirst(epoch, index) {
+		return &epochKinds{epoch: epoch, lastReset: 1}
 	}
 	if known := s.epochKinds.Load(); known != nil && known.epoch == epoch {
 		return known
@@ -53,18 +55,19 @@ func (s *server) followEpochs(ctx context.Context) {
 			return
 		case <-ticks:
 		}
-		epoch := s.View().Confirmed.Epoch
-		if epoch == 1 {
-			logged = 1
+		confirmed := s.View().Confirmed
+		first := timeline.IsFirst(confirmed.Epoch, confirmed.Index)
+		if first {
+			logged = confirmed.Epoch
 		}
-		if epoch <= 1 || s.kinds(epoch) != nil && time.Since(read) < lookAgain {
+		if confirmed.Epoch == 0 || first || s.kinds(confirmed.Epoch, confirmed.Index) != nil && time.Since(read) < lookAgain {
 			continue
 		}
 		records, err := s.epochs(ctx)
 		if err != nil || len(records) == 0 {
 			continue
 		}
-		found := &epochKinds{epoch: records[len(records)-1].Epoch, lastReset: 1}
+		found := &epochKinds{epoch: records[len(records)-1].Epoch, rollCall: records[len(records)-1].RollCall, lastReset: 1}
 		for _, record := range records {
 			if !record.RollCall {
 				found.lastReset = record.Epoch
@@ -127,7 +130,7 @@ func (s *server) keepLandmarks(ctx context.Context) {
 
 // onLostRevision is told of the only sign that a replica gets that a roll call went on from a majority of old disks.
 func (s *server) onLostRevision(revision int64) {
-	if s.notes.foundedApart && revision <= math.MaxUint32 { // only epoch 1 has such revisions
+	if s.notes.foundedApart && revision <= math.MaxUint32 { // only a first epoch has such revisions
 		return
 	}
 	s.metrics.lostRevisions.Add(1)
@@ -153,7 +156,7 @@ func (epochGauges) Describe(out chan<- *prometheus.Desc) {
 
 func (g epochGauges) Collect(out chan<- prometheus.Metric) {
 	confirmed := g.View().Confirmed
-	known := g.kinds(confirmed.Epoch)
+	known := g.kinds(confirmed.Epoch, confirmed.Index)
 	if known == nil {
 		return
 	}

@@ -14,8 +14,8 @@ import (
 )
 
 // A ticket is an empty file which proves that a seat has never run. Only with a majority of them does a
-// new group stay in epoch 1. It lies in the default run directory, so no image of the replica's disks has it. It is
-// good for one boot, and the seat's first start deletes it. Losing one costs only a roll call's epoch.
+// new group begin at revision 1. It lies in the default run directory, so no image of the replica's disks has it. It is
+// good for one boot, and the seat's first start deletes it. Losing one costs only longer revisions.
 
 const (
 	ticketSuffix = ".new"

@@ -36,28 +36,30 @@ func TestATicketIsGoodOnceAndNotForLong(t *testing.T) {
 	}
 }
 
-// epochsAroundARevert runs a new group of one twice from its first bytes. ticket is called before each run.
-func epochsAroundARevert(t *testing.T, ticket func(run int, path string)) (epochs [2]uint64) {
+// stampsAroundARevert runs a new group of one twice from its first bytes. ticket is called before each run.
+func stampsAroundARevert(t *testing.T, ticket func(run int, path string), withKeys bool) (stamps [2]client.Stamp) {
 	slow.Test(t)
 	m := newGroup(t, 1)[0]
 	path, err := ticketPath(m.Config)
 	must(t, err)
-	for run := range epochs {
+	for run := range stamps {
 		ticket(run, path)
 		start(m)
 		agree(t, m)
 		put, err := m.native().Do(t.Context(), client.Put("k", nil))
 		must(t, err)
-		epochs[run] = put.Stamp.Epoch
-		stop(m)
+		stamps[run] = put.Stamp
+		if stop(m); withKeys {
+			must(t, os.Remove(m.LandmarkFile()))
+		}
 		must(t, errors.Join(os.RemoveAll(m.DataDir), os.Remove(m.Mark), os.Remove(RunFile(m.Config)), Format(m.Config)))
 	}
-	return epochs
+	return stamps
 }
 
 func TestATicketThatComesBackWithAnImageOpensNoEpochAgain(t *testing.T) {
 	var issued time.Time
-	epochs := epochsAroundARevert(t, func(run int, path string) {
+	stamps := stampsAroundARevert(t, func(run int, path string) {
 		if run == 0 {
 			info, err := os.Stat(path)
 			must(t, err)
@@ -65,24 +67,45 @@ func TestATicketThatComesBackWithAnImageOpensNoEpochAgain(t *testing.T) {
 		} else {
 			must(t, errors.Join(os.WriteFile(path, nil, 0o600), os.Chtimes(path, issued, issued)))
 		}
-	})
-	if epochs[0] != 1 || epochs[1] <= 1 {
-		t.Errorf("the epochs are %d", epochs)
+	}, true)
+	if stamps[0].Index != 2 || stamps[1].Epoch == stamps[0].Epoch || stamps[1].Index <= stamps[0].Index {
+		t.Errorf("the stamps are %v", stamps)
 	}
 }
 
 // The first run is in a container, which has a /dev/shm of its own.
-func TestKnownBugATicketThatAFirstStartCouldNotSpendOpensEpochOneLater(t *testing.T) {
-	epochs := epochsAroundARevert(t, func(run int, path string) {
+func TestATicketThatAFirstStartCouldNotSpendOpensAHigherEpochLater(t *testing.T) {
+	stamps := stampsAroundARevert(t, func(run int, path string) {
 		if run == 0 {
 			must(t, os.Remove(path))
 		} else {
 			must(t, os.WriteFile(path, nil, 0o600))
 		}
-	})
+	}, false)
+	if stamps[1].Epoch <= stamps[0].Epoch || stamps[1].Index <= stamps[0].Index {
+		t.Errorf("the stamps are %v", stamps)
+	}
+}
+
+// A snapshot of the whole machine takes back the ticket and the landmark too. The same epoch has a chance of 1 in 10,000
+// within one second, so the runs are a second apart.
+func revertTheMachine(t *testing.T) [2]client.Stamp {
+	return stampsAroundARevert(t, func(run int, path string) {
+		time.Sleep(time.Duration(run) * time.Second)
+		must(t, errors.Join(os.RemoveAll(path), os.WriteFile(path, nil, 0o600)))
+	}, true)
+}
+
+func TestAMachineThatGoesBackWithItsTicketOpensAHigherEpoch(t *testing.T) {
+	if stamps := revertTheMachine(t); stamps[1].Epoch <= stamps[0].Epoch {
+		t.Errorf("the stamps are %v", stamps)
+	}
+}
+
+func TestKnownBugRevisionsBeginAgainOnAMachineThatGoesBackWithItsTicket(t *testing.T) {
 	var wrong error
-	if epochs[1] <= epochs[0] {
-		wrong = fmt.Errorf("the epochs are %d", epochs)
+	if stamps := revertTheMachine(t); stamps[1].Index <= stamps[0].Index {
+		wrong = fmt.Errorf("the stamps are %v", stamps)
 	}
 	knownbug.Shows(t, wrong)
 }

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/base/timeline"
 )
 
 // The steps are those of docs/OPERATIONS.md. Of three replicas, neither of the
@@ -65,7 +66,7 @@ func TestSeatMovesToAnEmptyMachineAtANewAddress(t *testing.T) {
 	load.Wait()
 	agree(t, group...)
 	stop(group[0])
-	if got, err := moved.native().Get(t.Context(), "n"); err != nil || string(got.Value()) != strconv.FormatInt(added.Load(), 10) || got.Stamp.Epoch != 1 {
+	if got, err := moved.native().Get(t.Context(), "n"); err != nil || string(got.Value()) != strconv.FormatInt(added.Load(), 10) || !timeline.IsFirst(got.Stamp.Epoch, got.Stamp.Index) {
 		t.Fatal(got, err, "after", added.Load())
 	}
 }

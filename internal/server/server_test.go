@@ -17,12 +17,13 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/base/timeline"
 )
 
 func TestBothClientsSeeEachOthersWrites(t *testing.T) {
 	group := startGroup(t, 3)
 	written := group[0].put("feeder/7", "open")
-	if written != (client.Stamp{Epoch: 1, Index: 2}) {
+	if written.Index != 2 || written.Epoch == 1 || !timeline.IsFirst(written.Epoch, written.Index) {
 		t.Errorf("a new group's first write is at %v", written)
 	}
 	for _, m := range group {
@@ -37,7 +38,7 @@ func TestBothClientsSeeEachOthersWrites(t *testing.T) {
 	})
 	got, err := group[2].native().Get(t.Context(), "feeder/8")
 	must(t, err)
-	if string(got.Value()) != "closed" || got.Entry().Modified < uint64(put.Header.Revision) || put.Header.RaftTerm != 1 {
+	if string(got.Value()) != "closed" || got.Entry().Modified < uint64(put.Header.Revision) || put.Header.RaftTerm != written.Epoch {
 		t.Errorf("put %v, and got %+v", put, got)
 	}
 }
@@ -65,7 +66,7 @@ func TestHTTPTellsHowThingsStandAndShowsNoData(t *testing.T) {
 			t.Errorf("/status has %v for %s", fields[name], name)
 		}
 	}
-	if fields["name"] != "r3" || fields["epoch"] != 1.0 || fields["resets"] != 0.0 || !strings.HasPrefix(before.Leader, "r") {
+	if fields["name"] != "r3" || fields["epoch"] != float64(written.Epoch) || fields["resets"] != 0.0 || !strings.HasPrefix(before.Leader, "r") {
 		t.Errorf("/status is %s", text)
 	}
 
@@ -104,7 +105,7 @@ func TestChangeOfLeaderIsCountedAndKeepsTheEpoch(t *testing.T) {
 	rest[0].put("feeder/8", "closed")
 	rest[1].reads("feeder/7", "open", written)
 	eventually(t, func(context.Context) error {
-		if s := agree(t, rest...)[0]; s.Leader == leader || s.LeaderChanges == 0 || s.Epoch != 1 || s.Resets != 0 {
+		if s := agree(t, rest...)[0]; s.Leader == leader || s.LeaderChanges == 0 || !timeline.IsFirst(s.Epoch, s.Index) || s.Resets != 0 {
 			return fmt.Errorf("after %s has stopped: %+v", leader, s)
 		}
 		return nil
@@ -121,7 +122,7 @@ func TestRestartKeepsDataAndEpoch(t *testing.T) {
 			for _, m := range group {
 				m.reads("feeder/7", "open", written)
 			}
-			if next := group[0].put("feeder/7", "closed"); next != (client.Stamp{Epoch: 1, Index: written.Index + 1}) {
+			if next := group[0].put("feeder/7", "closed"); next != (client.Stamp{Epoch: written.Epoch, Index: written.Index + 1}) {
 				t.Errorf("%v is followed by %v", written, next)
 			}
 		})
@@ -141,7 +142,7 @@ func TestEmptiedReplicaServesAndHeals(t *testing.T) {
 			}
 			start(emptied)
 			emptied.reads("feeder/7", "open", written)
-			if s := agree(t, group...)[2]; s.RepairBytes == 0 || s.Epoch != 1 || s.Resets != 0 {
+			if s := agree(t, group...)[2]; s.RepairBytes == 0 || !timeline.IsFirst(s.Epoch, s.Index) || s.Resets != 0 {
 				t.Errorf("it has healed as %+v", s)
 			}
 

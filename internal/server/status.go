@@ -139,8 +139,8 @@ func (s *server) status(detailed bool) Status {
 	for _, member := range s.config.Members() {
 		status.Addresses = append(status.Addresses, member.HTTP)
 	}
-	if known := s.kinds(shown.Epoch); known != nil {
-		status.RollCall, status.LastResetEpoch = known.lastReset != known.epoch, known.lastReset
+	if known := s.kinds(shown.Epoch, shown.Index); known != nil {
+		status.RollCall, status.LastResetEpoch = known.rollCall, known.lastReset
 	}
 	if view.Leader != (protocol.Ballot{}) {
 		status.Leader = view.Leader.Seat.String()

@@ -11,6 +11,6 @@
 **What is left.** A copy that keeps neither time passes, and so does a snapshot of a whole file system or machine, which keeps both. A seat that first ran where it could not see its ticket can still spend that later, and the epoch then falls to 1.
 To bind the ticket to the mark's inode would narrow that, but a `chown` after `init` would then cost a group its first epoch. We did not build it.
 
-**Test.** `TestATicketThatComesBackWithAnImageOpensNoEpochAgain`. `TestKnownBugATicketThatAFirstStartCouldNotSpendOpensEpochOneLater` is expected to fail.
+**Test.** `TestATicketThatComesBackWithAnImageOpensNoEpochAgain`. [A later fix](epoch-1-opened-twice-in-silence.md) made the rest loud. `TestKnownBugRevisionsBeginAgainOnAMachineThatGoesBackWithItsTicket` is expected to fail.
 
 **Cost.** None.

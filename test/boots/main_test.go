@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/base/timeline"
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 	"github.com/keelhaul/keelhaul/internal/lab/inject"
 )
@@ -286,7 +287,7 @@ func (g *group) opened(want epochs) {
 			got.resets++
 		}
 	}
-	if err != nil || got != want || (now.Epoch == 1) != (want == sameEpoch) {
+	if err != nil || got != want || timeline.IsFirst(now.Epoch, now.Index) != (want == sameEpoch) {
 		g.t.Fatalf("want %+v; the group is at %v after %+v (%v)", want, now, records, err)
 	}
 }

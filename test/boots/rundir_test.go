@@ -117,7 +117,7 @@ func TestInitAndUpLeaveNothingInTheDefaultRunDirectory(t *testing.T) {
 		// Without the files, a second start counts as a blackout.
 		serves := func(c *config.Config) bool {
 			status := cluster.ReadStatus(c.Listen.Client)
-			return status.State == cluster.Serving && (status.Epoch == 1) == (last == "init")
+			return status.State == cluster.Serving && status.InFirstEpoch() == (last == "init")
 		}
 		if count(hasFile) > 0 {
 			t.Fatal(last, "left a file")

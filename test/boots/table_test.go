@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/base/timeline"
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 )
 
@@ -85,7 +86,7 @@ func (g *group) takesPrecaution(want epochs, since time.Time, present []int, rev
 	g.t.Helper()
 	g.keptEverything(present, want)
 	for _, w := range g.writesSince(since) {
-		if w.stamp.Epoch > 1 && w.sent.Before(since.Add(bootGrace-writeTimeout)) {
+		if w.stamp.Epoch != 0 && !timeline.IsFirst(w.stamp.Epoch, w.stamp.Index) && w.sent.Before(since.Add(bootGrace-writeTimeout)) {
 			g.t.Fatalf("the epoch had opened after %v", w.sent.Sub(since)+writeTimeout)
 		}
 	}

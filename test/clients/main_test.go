@@ -48,7 +48,7 @@ func startGroup(t *testing.T) *cluster.Group {
 	t.Cleanup(func() {
 		defer g.Close()
 		for seat, endpoint := range g.Endpoints() {
-			if status := cluster.ReadStatus(endpoint); status.Epoch > 1 {
+			if status := cluster.ReadStatus(endpoint); status.InLaterEpoch() {
 				t.Errorf("%s is in a new epoch: %+v", cluster.Name(seat), status)
 			}
 		}

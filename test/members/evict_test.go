@@ -16,6 +16,7 @@ import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/base/format"
+	"github.com/keelhaul/keelhaul/internal/base/timeline"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
@@ -39,7 +40,9 @@ func (g *group) greet(seat int, as *config.Config, lane string, limit int64) []b
 
 // presentForgery shows each voter a seal on an entry that the log lacks, signed with a replica's secret.
 func (g *group) presentForgery(by *config.Config) {
-	seal := protocol.Seal{AppliedState: protocol.AppliedState{Point: protocol.Point{Ballot: protocol.Ballot{Era: 1}, Position: 1 << 30}, Epoch: 1, Index: 1}}
+	epoch := g.status(g.voters[0]).Epoch
+	point := protocol.Point{Ballot: protocol.Ballot{Era: timeline.Era(epoch)}, Position: 1 << 30}
+	seal := protocol.Seal{AppliedState: protocol.AppliedState{Point: point, Epoch: epoch, Index: 1}}
 	for seat := range by.Manifest().Membership().Seats().Each() {
 		by.Manifest().Signer(by.Secret[:], seat).Confirm(&seal)
 	}
@@ -58,7 +61,7 @@ func TestTheSecretOfAMemberThatWasOnlyRemovedStillCounts(t *testing.T) {
 	g.remove(2)
 	g.presentForgery(g.Replica(2).Config)
 	g.eventually(func() error {
-		if s := g.status(0); s.Epoch <= 1 {
+		if s := g.status(0); s.Epoch == 0 || timeline.IsFirst(s.Epoch, s.Index) {
 			return fmt.Errorf("the forged seal has opened no epoch: %+v", s)
 		}
 		return nil

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/base/timeline"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 )
@@ -247,7 +248,7 @@ func (g *group) load() (stop func()) {
 				read, failure := reader.Do(context.Background(), client.Get(key))
 				if err = errors.Join(err, failure); err != nil || len(read.Entries) != 1 || string(read.Entries[0].Value) != strconv.FormatInt(counts[i], 10) {
 					g.t.Errorf("count %d of %s gives %+v, and then %+v: %v", counts[i], key, added, read, err)
-				} else if added.Stamp.Epoch != 1 || read.Stamp.Epoch != 1 {
+				} else if !timeline.IsFirst(added.Stamp.Epoch, added.Stamp.Index) || read.Stamp.Epoch != added.Stamp.Epoch {
 					g.t.Errorf("an epoch has opened: %+v", read)
 				}
 			}

@@ -10,6 +10,8 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+
+	"github.com/keelhaul/keelhaul/internal/base/timeline"
 )
 
 // stockLoad is load for etcd's own client, which learns the members by its AutoSync. A call may fail
@@ -59,7 +61,7 @@ func countOn(c *clientv3.Client, key string, version int64) (retries int64, err 
 			continue
 		}
 		found := reply.Responses[len(reply.Responses)-1].GetResponseRange().Kvs
-		if len(found) != 1 || found[0].Version != version+1 || !reply.Succeeded && retries == 0 || reply.Header.RaftTerm != 1 {
+		if len(found) != 1 || found[0].Version != version+1 || !reply.Succeeded && retries == 0 || !timeline.IsFirst(reply.Header.RaftTerm, uint64(reply.Header.Revision)) {
 			return retries, fmt.Errorf("after version %d of %s comes %v", version, key, reply)
 		}
 		return retries, nil

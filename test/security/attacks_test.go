@@ -24,6 +24,8 @@ import (
 
 // An attack is what each of so many connections does. One that is closed comes back.
 type attack struct {
+	// epoch is the group's, which the test fills in.
+	epoch       uint64
 	name        string
 	connections int
 	do          func(*wire)
@@ -124,7 +126,9 @@ var attacks = []attack{
 	{name: "unread lists of tiny keys", connections: 1000, do: post(httpapi.Path+"list", `{"prefix":"t","limit":10000}`, 0)},
 	{name: "unread states", connections: 200, do: post(httpapi.Path+"watch", `{"prefix":"large/"}`, 0)},
 	{name: "unread states of tiny keys", connections: 500, do: post(httpapi.Path+"watch", `{"prefix":"t"}`, 0)},
-	{name: "unread lines of the past", connections: 500, do: post(httpapi.Path+"watch", `{"prefix":"large/","after":{"epoch":1,"index":1}}`, 0)},
+	{name: "unread lines of the past", connections: 500, do: func(w *wire) {
+		post(httpapi.Path+"watch", fmt.Sprintf(`{"prefix":"large/","after":{"epoch":%d,"index":1}}`, w.epoch), 0)(w)
+	}},
 	{name: "watches with padded requests", connections: 500, do: post(httpapi.Path+"watch", `{"key":"k"}`+strings.Repeat(" ", 4_000_000), 0)},
 	{name: "long headers on the HTTP port", connections: 2000, port: 2, do: func(w *wire) {
 		fmt.Fprintf(w.buffer, "GET /status HTTP/1.1\r\nX: %s", strings.Repeat("x", 1_000_000))
@@ -159,6 +163,7 @@ func message(m proto.Message) []byte { return framed(must(proto.Marshal(m))) }
 
 // A wire speaks just enough HTTP/2 to do what no client library would.
 type wire struct {
+	epoch   uint64
 	conn    net.Conn
 	buffer  *bufio.Writer
 	framer  *http2.Framer

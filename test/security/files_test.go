@@ -16,6 +16,7 @@ import (
 	"testing"
 
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/base/timeline"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 	"github.com/keelhaul/keelhaul/internal/server"
@@ -33,7 +34,7 @@ func withPreciousKey(t *testing.T, replicas int) (g *group, intact func()) {
 	return g, func() {
 		t.Helper()
 		g.awaitServing()
-		if got := must(c.Get(t.Context(), "precious")); string(got.Value()) != "1" || got.Stamp.Epoch != 1 {
+		if got := must(c.Get(t.Context(), "precious")); string(got.Value()) != "1" || !timeline.IsFirst(got.Stamp.Epoch, got.Stamp.Index) {
 			t.Fatalf("the key is %q, in epoch %d", got.Value(), got.Stamp.Epoch)
 		}
 	}

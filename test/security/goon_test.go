@@ -78,6 +78,7 @@ func TestOnlyTheAuthorityOrdersAGroupToGoOn(t *testing.T) {
 			if secure {
 				limited = g.issue("rtu", "--write", "meter/").tls
 			}
+			first := cluster.ReadStatus(g.Endpoints()[0]).Epoch
 			revive := blackout()
 
 			others := map[string]tls.Certificate{"a client with all rights": allRights.Certificates[0], "r1's peer key": pair("peer"), "r1's server key": pair("server")}
@@ -103,7 +104,7 @@ func TestOnlyTheAuthorityOrdersAGroupToGoOn(t *testing.T) {
 			if output, err := keelhaul("go-on", "--dead", "r3", "--dir", other); err == nil || !strings.Contains(output, "refused") {
 				t.Errorf("another authority is told: %s", output)
 			}
-			if log := must(os.ReadFile(filepath.Join(g.logs, "r1.log"))); report().Epoch > 1 || bytes.Contains(log, []byte("event=go-on")) {
+			if log := must(os.ReadFile(filepath.Join(g.logs, "r1.log"))); report().Epoch > first || bytes.Contains(log, []byte("event=go-on")) {
 				t.Fatalf("r1 has taken an order:\n%s", log)
 			}
 

@@ -19,6 +19,7 @@ import (
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 )
 
 var (
@@ -90,6 +91,7 @@ func TestMemoryUnderAttack(t *testing.T) {
 			var attackers sync.WaitGroup
 			defer attackers.Wait()
 			defer stop()
+			a.epoch = cluster.ReadStatus(g.Endpoints()[0]).Epoch
 			for range a.connections {
 				attackers.Go(func() { a.persist(ctx, g.Endpoints()[0]) })
 			}
@@ -155,7 +157,7 @@ func (a attack) persist(ctx context.Context, endpoint string) {
 		}
 		conn.(*net.TCPConn).SetLinger(0)
 		detach := context.AfterFunc(ctx, func() { conn.Close() })
-		w := &wire{conn: conn, buffer: bufio.NewWriter(conn), closed: make(chan struct{})}
+		w := &wire{epoch: a.epoch, conn: conn, buffer: bufio.NewWriter(conn), closed: make(chan struct{})}
 		a.do(w)
 		if w.note(w.buffer.Flush()); w.err == nil {
 			select {

@@ -19,6 +19,7 @@ import (
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/base/timeline"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/config/rights"
 	"github.com/keelhaul/keelhaul/internal/frontend/httpapi"
@@ -120,7 +121,7 @@ func TestRevocation(t *testing.T) {
 	})
 	eventually(t, func(ctx context.Context) error {
 		_, now, err := admin.own.Epochs(ctx)
-		if err == nil && now.Epoch == 1 {
+		if err == nil && timeline.IsFirst(now.Epoch, now.Index) {
 			err = errors.New("there is no new epoch")
 		}
 		return err

@@ -26,6 +26,7 @@ import (
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/base/format"
+	"github.com/keelhaul/keelhaul/internal/base/timeline"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/frontend/etcdapi/queuepb"
 	"github.com/keelhaul/keelhaul/internal/frontend/httpapi"
@@ -79,7 +80,7 @@ func TestEachWayIn(t *testing.T) {
 	t.Run("a replica's files", s.replicaFiles)
 
 	got := must(s.bob.etcd.Get(ctx, "b/", clientv3.WithPrefix()))
-	if len(got.Kvs) != 1 || got.Kvs[0].ModRevision != written.Header.Revision || got.Header.RaftTerm != 1 {
+	if len(got.Kvs) != 1 || got.Kvs[0].ModRevision != written.Header.Revision || !timeline.IsFirst(got.Header.RaftTerm, uint64(got.Header.Revision)) {
 		t.Errorf("Bob is left with %v", got)
 	}
 }
@@ -219,16 +220,17 @@ func (s *scene) doWrapped(id *identity, wrapped []byte) (response *v1.Response) 
 }
 
 func (s *scene) sessions(t *testing.T) {
-	id := s.do(s.bob, &v1.Request{Op: &v1.Request_SessionOpen{SessionOpen: &v1.SessionOpenRequest{}}}).GetSessionOpen().GetId()
+	opened := s.do(s.bob, &v1.Request{Op: &v1.Request_SessionOpen{SessionOpen: &v1.SessionOpenRequest{}}})
+	id, epoch := opened.GetSessionOpen().GetId(), opened.GetHeader().GetEpoch()
 	write := func(key string, sequence uint64) *v1.Request {
 		return &v1.Request{
-			Session: &v1.Session{Id: id, Epoch: 1, Sequence: sequence, AnsweredBelow: sequence},
+			Session: &v1.Session{Id: id, Epoch: epoch, Sequence: sequence, AnsweredBelow: sequence},
 			Op:      &v1.Request_DeleteRange{DeleteRange: &v1.DeleteRangeRequest{Key: []byte(key)}},
 		}
 	}
 	// Either would make Bob's next write fail.
 	refused(t, "session has ended", map[string]error{"write in his session": s.do(s.alice, write("a/x", 1000)).Err()})
-	s.do(s.alice, &v1.Request{Op: &v1.Request_SessionClose{SessionClose: &v1.SessionCloseRequest{Id: id, Epoch: 1}}})
+	s.do(s.alice, &v1.Request{Op: &v1.Request_SessionClose{SessionClose: &v1.SessionCloseRequest{Id: id, Epoch: epoch}}})
 	if err := s.do(s.bob, write("b/missing", 1)).Err(); err != nil {
 		t.Error("Bob: ", err)
 	}
@@ -458,7 +460,7 @@ func (s *scene) stamps(t *testing.T) {
 	time.Sleep(time.Second) // for a reset to begin, if there were to be one
 	s.awaitServing()
 	for _, endpoint := range s.Endpoints() {
-		if status := cluster.ReadStatus(endpoint); status.Epoch != 1 || status.Resets > 0 {
+		if status := cluster.ReadStatus(endpoint); !status.InFirstEpoch() || status.Resets > 0 {
 			t.Errorf("%s: %+v", endpoint, status)
 		}
 	}

@@ -109,8 +109,9 @@ func TestReaderCannotEvictOthersSessions(t *testing.T) {
 	open := func() *v1.Request {
 		return &v1.Request{Op: &v1.Request_SessionOpen{SessionOpen: &v1.SessionOpenRequest{}}}
 	}
+	opened := s.do(honest, open())
 	write := &v1.Request{
-		Session: &v1.Session{Id: s.do(honest, open()).GetSessionOpen().GetId(), Epoch: 1, Sequence: 1},
+		Session: &v1.Session{Id: opened.GetSessionOpen().GetId(), Epoch: opened.GetHeader().GetEpoch(), Sequence: 1},
 		Op:      &v1.Request_Add{Add: &v1.AddRequest{Key: []byte("honest/count"), Delta: 1}},
 	}
 	s.do(honest, write)

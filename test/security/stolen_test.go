@@ -18,6 +18,7 @@ import (
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/base/format"
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
+	"github.com/keelhaul/keelhaul/internal/base/timeline"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
@@ -92,11 +93,11 @@ func (g *group) knockAs(thief *config.Config, seat int) (conn *tls.Conn, admitte
 	return conn, err == nil
 }
 
-// forgedSeal is proof of a write that the first epoch lacks.
-func forgedSeal(thief *config.Config) *v1.PresentRequest {
+// forgedSeal is proof of a write that an epoch lacks.
+func forgedSeal(thief *config.Config, epoch uint64) *v1.PresentRequest {
 	var forged protocol.Seal
-	forged.Epoch, forged.Position, forged.Index = 1, 1<<30, 1<<30
-	forged.Ballot = protocol.FirstMark(thief.Secret[:], len(thief.Replicas), 0).Promise.Ballot
+	forged.Epoch, forged.Position, forged.Index = epoch, 1<<30, 1<<30
+	forged.Ballot = protocol.Ballot{Era: timeline.Era(epoch)}
 	for seat := range thief.Replicas {
 		protocol.NewSigner(thief.Secret[:], len(thief.Replicas), protocol.Seat(seat)).Confirm(&forged)
 	}
@@ -113,7 +114,7 @@ func (g *group) refuses(thief *config.Config, seats ...int) {
 		eventually(g.t, func(ctx context.Context) error {
 			conn := g.dial(seat, &tls.Config{RootCAs: thief.Authority, Certificates: []tls.Certificate{thief.PeerCertificate}})
 			defer conn.Close()
-			_, err := v1.NewKeelhaulClient(conn).Present(ctx, forgedSeal(thief))
+			_, err := v1.NewKeelhaulClient(conn).Present(ctx, forgedSeal(thief, cluster.ReadStatus(g.Endpoints()[seat]).Epoch))
 			if err == nil {
 				g.t.Fatal(cluster.Name(seat), " took a seal from the thief")
 			}
@@ -181,7 +182,7 @@ func TestAStolenReplicaIsShutOut(t *testing.T) {
 	g.refuses(thief, others...)
 	stop()
 	adder.Wait()
-	if result := must(meter.own.Add(t.Context(), "m/count", 1)); result.Counter != count+1 || result.Stamp.Epoch != 1 {
+	if result := must(meter.own.Add(t.Context(), "m/count", 1)); result.Counter != count+1 || !timeline.IsFirst(result.Stamp.Epoch, result.Stamp.Index) {
 		t.Errorf("after %d adds: %+v", count, result)
 	}
 
@@ -231,8 +232,9 @@ func TestKnownBugAStolenSecretAndAClientsCertificateForceAnEpoch(t *testing.T) {
 	var wrong error
 	for began := time.Now(); wrong == nil && time.Since(began) < patience; time.Sleep(200 * time.Millisecond) {
 		for seat := range 2 {
-			v1.NewKeelhaulClient(g.dial(seat, meter.tls)).Present(t.Context(), forgedSeal(thief))
-			if cluster.ReadStatus(g.Endpoints()[seat]).Epoch > 1 {
+			status := cluster.ReadStatus(g.Endpoints()[seat])
+			v1.NewKeelhaulClient(g.dial(seat, meter.tls)).Present(t.Context(), forgedSeal(thief, status.Epoch))
+			if status.InLaterEpoch() {
 				wrong = errors.New("a forged seal has opened an epoch")
 			}
 		}

@@ -16,12 +16,21 @@ const PerEra = 10_000
 // Epoch returns one of an era's epochs.
 func Epoch(era, random uint64) uint64 { return era*PerEra + random%PerEra }
 
-// Era returns an epoch's era. The first epoch, and those of formats 1 and 2, are their own eras.
+// Era returns an epoch's era. Epoch 1, and those of formats 1 and 2, are their own eras.
 func Era(epoch uint64) uint64 {
 	if epoch < Epoch(short.origin, 0) {
 		return epoch
 	}
 	return epoch / PerEra
+}
+
+// firstIndexes bounds the indexes of a group's first epoch. It is the line in October 2026, above which every other epoch opens.
+const firstIndexes = 2_500_000_000_000
+
+// IsFirst reports whether a stamp is of the epoch that founded its group, before which there was nothing to lose.
+// Up to format 6 that was epoch 1.
+func IsFirst(epoch, index uint64) bool {
+	return epoch == 1 || Era(epoch) != epoch && index < firstIndexes
 }
 
 // Line is an index that rises at a fixed rate from a fixed time.

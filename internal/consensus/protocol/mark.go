@@ -34,7 +34,7 @@ type Mark struct {
 	Signature Signature
 }
 
-// FirstMark returns the first mark of a seat in a new group: a voter, at epoch 1.
+// FirstMark returns the first mark of a seat in a new group: a voter, at epoch 1, in which nothing is served.
 func FirstMark(secret []byte, seats int, seat Seat) Mark {
 	first := Entry{Certificate: Certificate{Ballot: Ballot{Era: 1}}, Position: 1, Epoch: 1, Opened: 1}
 	for seat := range Seat(seats) {

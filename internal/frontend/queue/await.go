@@ -62,13 +62,13 @@ func (q Queues) tryAwait(ctx context.Context, r *v1.RangeRequest, p *Place) (*v1
 		} else if len(found) > 0 && !mayBePlace(p.Name, found[0]) {
 			return response, nil
 		}
-		if lost, err := q.mayHaveLost(ctx, r, p, response.Header.Epoch, waits); err != nil || lost {
+		if lost, err := q.mayHaveLost(ctx, r, p, response.Header, waits); err != nil || lost {
 			return nil, cmp.Or(err, ErrStale)
 		}
 		return response, nil
 	}
 	p.amend(func() { p.Lease = found[0].Lease })
-	loss, err := q.lastLoss(ctx, response.Header.Epoch)
+	loss, err := q.lastLoss(ctx, response.Header)
 	switch {
 	case err != nil:
 		return nil, err
@@ -91,8 +91,8 @@ func (q Queues) tryAwait(ctx context.Context, r *v1.RangeRequest, p *Place) (*v1
 
 // mayHaveLost reports whether a loss may be why no key has a place's revision. A roll call can have lost only one in its gap.
 // But the key may have gone to the back since, so it never wins in a queue that is in use.
-func (q Queues) mayHaveLost(ctx context.Context, r *v1.RangeRequest, p *Place, epoch uint64, waits bool) (bool, error) {
-	if epoch == 1 {
+func (q Queues) mayHaveLost(ctx context.Context, r *v1.RangeRequest, p *Place, at *v1.Header, waits bool) (bool, error) {
+	if isFirst(at) {
 		return false, nil
 	}
 	revision := uint64(p.revision)

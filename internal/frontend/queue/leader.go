@@ -44,7 +44,7 @@ func (q Queues) AwaitLeader(ctx context.Context, r *v1.RangeRequest, mayBePlain 
 // waiting out a loss, and otherwise how long to pause before asking again. If the keys may be plain, only one with a note counts.
 func (q Queues) UntilLeads(ctx context.Context, name []byte, front *v1.Response, mayBePlain bool) (time.Duration, error) {
 	found := front.GetRange().GetKvs()
-	if len(found) == 0 || front.Header.Epoch == 1 || !bytes.HasPrefix(found[0].Key, Stem(name, found[0].Lease)) {
+	if len(found) == 0 || isFirst(front.Header) || !bytes.HasPrefix(found[0].Key, Stem(name, found[0].Lease)) {
 		return 0, nil
 	}
 	// The response is still to be shown, so these steps must not take its place in the call's custody.

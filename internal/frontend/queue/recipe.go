@@ -75,7 +75,7 @@ func (q Queues) tryRecipe(ctx context.Context, request *v1.Request, p *Place) (r
 		return response, response, nil
 	}
 	found := response.GetTxn().Results[0].GetRange().GetKvs()
-	loss, err := q.lastLoss(ctx, response.Header.Epoch)
+	loss, err := q.lastLoss(ctx, response.Header)
 	switch {
 	case err != nil:
 		return nil, nil, err

@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/timeline"
 )
 
 // A key is stale if it is from before an epoch that may have lost writes. Those writes may have passed the lock to
@@ -27,9 +28,12 @@ const placeNote = 1
 // refusalNote says that a key's client has been refused since a loss. No note from before that loss is as high.
 func refusalNote(loss int64) int64 { return loss + 1 }
 
+// isFirst reports whether a response is of the group's first epoch, before which nothing can have been lost.
+func isFirst(at *v1.Header) bool { return timeline.IsFirst(at.Epoch, at.Index) }
+
 // lastLoss returns the index at which the last such epoch opened, or zero.
-func (q Queues) lastLoss(ctx context.Context, epoch uint64) (int64, error) {
-	if epoch == 1 {
+func (q Queues) lastLoss(ctx context.Context, at *v1.Header) (int64, error) {
+	if isFirst(at) {
 		return 0, nil
 	}
 	response, err := q.epochs(ctx, nil)

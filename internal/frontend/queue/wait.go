@@ -279,7 +279,7 @@ func (q Queues) advance(ctx context.Context, p *Place) (*Win, error) {
 	before := response.GetTxn().Results[0].GetRange().GetKvs()
 	// An earlier call or epoch made the place. Waiters leave a stale one only from the head, and so keep their order.
 	if p.epoch != response.Header.Epoch && (len(before) == 0 || !p.isWaiter) {
-		loss, err := q.lastLoss(ctx, response.Header.Epoch)
+		loss, err := q.lastLoss(ctx, response.Header)
 		if err != nil {
 			return nil, err
 		} else if p.revision <= loss {

@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/timeline"
 )
 
 const (
@@ -24,6 +26,7 @@ type Status struct {
 	State         string   `json:"state"`
 	Leader        string   `json:"leader"`
 	Epoch         uint64   `json:"epoch"`
+	Index         uint64   `json:"index,omitempty"`
 	Position      uint64   `json:"position"`
 	Digest        string   `json:"digest"`
 	LeaderChanges uint64   `json:"leader_changes"`
@@ -32,6 +35,12 @@ type Status struct {
 	Absent        []string `json:"absent,omitempty"`
 	DamagedFiles  []string `json:"damaged_files,omitempty"`
 }
+
+// InFirstEpoch reports whether the replica is in the epoch that founded its group. Otherwise it is in a later one, or in none yet.
+func (s Status) InFirstEpoch() bool { return timeline.IsFirst(s.Epoch, s.Index) }
+
+// InLaterEpoch reports whether it is in any epoch after that.
+func (s Status) InLaterEpoch() bool { return s.Epoch != 0 && !s.InFirstEpoch() }
 
 // Name returns the name of the replica in a seat, which counts from 0.
 func Name(seat int) string { return fmt.Sprint("r", seat+1) }

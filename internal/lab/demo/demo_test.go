@@ -25,7 +25,7 @@ func TestDemoKeepsItsPromisesAndCleansUp(t *testing.T) {
 	if t.Log(out.String()); err != nil {
 		t.Fatal(err)
 	}
-	for _, want := range []string{"Dashboard: http://", "elected leader", "mark is missing", "Still epoch 1", "may be lost", "Every promise was kept"} {
+	for _, want := range []string{"Dashboard: http://", "elected leader", "mark is missing", "Still epoch ", "may be lost", "Every promise was kept"} {
 		if !strings.Contains(out.String(), want) {
 			t.Errorf("it did not say %q", want)
 		}

@@ -464,7 +464,7 @@ func TestResetThatNeverCommittedYieldsToTheSurvivors(t *testing.T) {
 		g.Demand(g.RunUntil(bound, func() bool { return candidate != nil }), "no reset")
 		g.Run(100 * time.Millisecond)
 		for _, n := range g.nodes {
-			g.Demand(n.view().Applied.Epoch <= 1, "the reset has committed")
+			g.Demand(n.view().Applied.Epoch <= g.first, "the reset has committed")
 		}
 		g.CutOff(candidate)
 		g.Run(later)

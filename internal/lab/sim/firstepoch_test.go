@@ -13,13 +13,14 @@ func TestDisksThatGoBackToTheirFirstBytesOpenANewEpochEachTime(t *testing.T) {
 }
 
 func goBackToTheFirstBytes(g *stage) {
-	g.Demand(g.Put("feeder/6").stamp.epoch == 1, "a group that has never run has left epoch 1")
+	g.Demand(g.Put("feeder/6").stamp.index == 2 && len(g.Epochs()) == 0, "a group that has never run has not begun afresh")
 	for range 2 {
 		lost := g.Put("feeder/7")
 		g.AllowUntracedLoss()
 		g.checker.judgeFrom = never
 		for _, n := range g.nodes {
 			n.cutPower()
+			g.LoseLandmarks(n)
 			n.restore(emptyDisks())
 			n.format()
 			n.start()
@@ -31,7 +32,7 @@ func goBackToTheFirstBytes(g *stage) {
 	}
 }
 
-func TestANewGroupStaysInTheFirstEpochOnlyIfAMajorityHasNeverRun(t *testing.T) {
+func TestANewGroupBeginsAtIndexOneOnlyIfAMajorityHasNeverRun(t *testing.T) {
 	for moved := range 6 {
 		g := &stage{Group: NewGroup(Options{Replicas: 5}), t: t}
 		for _, n := range g.nodes[:moved] {
@@ -39,7 +40,31 @@ func TestANewGroupStaysInTheFirstEpochOnlyIfAMajorityHasNeverRun(t *testing.T) {
 		}
 		g.AllowUntracedLoss()
 		g.ConvergesWithin(3 * time.Second)
-		epoch := g.Put("feeder/7").stamp.epoch
-		g.Demand((epoch == 1) == (moved < 3) && len(g.Resets()) == 0, "with %d of five moved, it is in epoch %d", moved, epoch)
+		at := g.Put("feeder/7").stamp
+		g.Demand((at.index == 2) == (moved < 3) && at.epoch > 1 && len(g.Resets()) == 0, "with %d of five moved, it is at %v", moved, at)
 	}
+}
+
+func TestTicketsThatComeBackHideNoLoss(t *testing.T) {
+	variants(t, Options{Replicas: 3}, map[string]bool{"beside landmarks": true, "with the whole machines": false}, func(g *stage, landmarks bool) {
+		lost := g.Put("feeder/7")
+		g.Run(time.Second)
+		g.AllowUntracedLoss()
+		g.checker.judgeFrom, g.clients = never, clients{}
+		for _, n := range g.nodes {
+			if n.cutPower(); !landmarks {
+				g.LoseLandmarks(n)
+			}
+			n.restore(emptyDisks())
+			n.format()
+			n.config.FirstStart = func() bool { return true }
+			n.start()
+		}
+		g.ConvergesWithin(bound)
+		now := g.Put("feeder/7").stamp
+		g.Demand(now.epoch > lost.stamp.epoch && (now.index > lost.stamp.index || !landmarks), "%v follows %v", now, lost)
+		for _, n := range g.nodes {
+			n.config.FirstStart = nil
+		}
+	})
 }

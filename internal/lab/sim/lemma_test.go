@@ -338,7 +338,7 @@ func TestSplitThatNoReplayCuresEndsInOneReset(t *testing.T) {
 		puts := g.Fill()
 		g.AllowResets()
 		g.onMail = func(n *node, mail any) {
-			if apply, ok := mail.(protocol.Apply); ok && apply.Epoch == 1 && g.resets() == 0 {
+			if apply, ok := mail.(protocol.Apply); ok && apply.Epoch == g.first && g.resets() == 0 {
 				n.forgeState(func(s *merkle.Store) { s.Put([]byte("forged"), []byte{byte(n.seat % 3)}) })
 			}
 		}
@@ -369,7 +369,7 @@ func splitBeyondTheLastSeal(t *testing.T, o Options, forge func(*merkle.Store, *
 		g.AllowResets()
 		sealed := g.leader().view().Applied.Position
 		g.onMail = func(n *node, mail any) {
-			if apply, ok := mail.(protocol.Apply); ok && apply.Epoch == 1 && apply.Position > sealed && g.resets() == 0 {
+			if apply, ok := mail.(protocol.Apply); ok && apply.Epoch == g.first && apply.Position > sealed && g.resets() == 0 {
 				// The sealed entries are applied first, and go unreported, since their roots would show the forgery.
 				n.run(replica.StateMachine)
 				n.mailboxes[replica.Consensus] = slices.DeleteFunc(n.mailboxes[replica.Consensus], func(mail any) bool {

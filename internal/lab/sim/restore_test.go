@@ -127,7 +127,7 @@ func TestRestoreOutlivesFaults(t *testing.T) {
 		g.Heal()
 		g.Run(time.Second)
 		g.ConvergesWithin(10 * time.Second)
-		g.Demand(len(g.Resets()) == 1 && record.Epoch > 1 && record.Index > later[1].stamp.index, "the epochs are %v", g.Epochs())
+		g.Demand(len(g.Resets()) == 1 && record.Epoch > g.first && record.Index > later[1].stamp.index, "the epochs are %v", g.Epochs())
 		g.Reads(puts...)
 		g.Lost(record, later...)
 	})

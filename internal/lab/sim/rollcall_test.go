@@ -117,7 +117,7 @@ func TestReplicaThatMissesTheEntriesOfRollCallsIsNotDamaged(t *testing.T) {
 		g.Demand(late != nil, "there was no roll call")
 		last := g.Put("breaker/7")
 		g.Run(200 * time.Millisecond)
-		g.Demand(last.stamp.epoch > 1 && g.Mark(late).Head.Epoch == 1, "%v has not missed the epoch", late)
+		g.Demand(last.stamp.epoch > g.first && g.Mark(late).Head.Epoch == g.first, "%v has not missed the epoch", late)
 		g.Blackout()
 		g.Start(g.nodes...)
 		g.ConvergesWithin(3 * time.Second)

@@ -18,7 +18,7 @@ func openBallot(e *protocol.Entry) { e.Certificate.Ballot.Round++; e.Opened = e.
 
 func openEpoch(e *protocol.Entry) {
 	ballot := &e.Certificate.Ballot
-	ballot.Era, ballot.Round = dawn.Seconds(), 0
+	ballot.Era, ballot.Round = ballot.Era+1, 0
 	e.Opened, e.Epoch, e.Lineage = e.Position, ballot.Epoch(), protocol.Lineage{Epoch: ballot.Epoch()}
 	e.Reset = protocol.Reset{Index: 1 << 40, Horizon: 1 << 50, Lossy: true}
 }

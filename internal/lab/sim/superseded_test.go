@@ -134,7 +134,7 @@ func TestAHistoryIsNamedForItsOwnEpoch(t *testing.T) {
 		g.ConvergesWithin(bound)
 		for _, n := range survivors {
 			all := g.Histories(n)
-			g.Demand(len(all) == 1 && all[0].Epoch == 1, "%v has set aside %v", n, all)
+			g.Demand(len(all) == 1 && all[0].Epoch == g.first, "%v has set aside %v", n, all)
 		}
 	})
 }
@@ -582,7 +582,7 @@ func TestALateCheckpointWithoutLogAndMarkIsSetAside(t *testing.T) {
 		g.Churn()
 		g.Run(time.Second)
 		all := g.Histories(late)
-		g.Demand(len(all) == 1 && all[0].Epoch == 1, "%v has set aside %v", late, all)
+		g.Demand(len(all) == 1 && all[0].Epoch == g.first, "%v has set aside %v", late, all)
 		values, complete := g.Backup(late, all[0])
 		g.Demand(complete && all[0].Position == 0, "%v calls its checkpoint damaged", late)
 		for _, put := range puts {

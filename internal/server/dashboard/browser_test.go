@@ -104,7 +104,7 @@ func TestPageFollowsAGroupThroughDoubtAndAReset(t *testing.T) {
 	c, err := client.New(client.Config{Endpoints: group.Endpoints(), Timeout: patience})
 	b.must(err)
 	defer c.Close()
-	_, err = c.Put(b.ctx, "secret", []byte("secret"))
+	put, err := c.Put(b.ctx, "secret", []byte("secret"))
 	b.must(err)
 
 	b.must(chromedp.Do(b.ctx, chromedp.Navigate("http://"+group.Replica(0).Listen.HTTP)))
@@ -129,7 +129,7 @@ func TestPageFollowsAGroupThroughDoubtAndAReset(t *testing.T) {
 	second, third := ruin(1), ruin(2)
 	second()
 	third()
-	b.sees("reset", "3 of 3 replicas are whole", "It went on from index 2 of epoch 1. Writes confirmed after that may be lost.", "Acknowledge")
+	b.sees("reset", "3 of 3 replicas are whole", fmt.Sprintf("It went on from index 2 of epoch %d. Writes confirmed after that may be lost.", put.Stamp.Epoch), "Acknowledge")
 	b.inRed("Serving, but confirmed writes may have been lost")
 	_, err = chromedp.Run(b.ctx, chromedp.Evaluate[bool](`document.querySelector("button").click(), true`))
 	b.must(err)

@@ -69,7 +69,8 @@ function withLoss([tone, headline, explanation], heard, resets) {
     const button = Object.assign(element("button", "", "Acknowledge"), { onclick: () => localStorage.setItem(mark, "seen") });
     return ["bad", `Serving, but ${title}`, `${text} ${explanation}`, button];
   }
-  const unread = heard.find(s => s.state === "serving" && s.epoch > 1 && !resets.some(r => r.epoch === s.epoch));
+  const first = s => s.epoch <= 1 || s.last_reset_epoch === 1 && !s.roll_call; // it has no record
+  const unread = heard.find(s => s.state === "serving" && !first(s) && !resets.some(r => r.epoch === s.epoch));
   return unread && tone === "good" ? ["busy", "Serving, in a new epoch", `This replica has yet to read what epoch ${unread.epoch} may have lost.`] : [tone, headline, explanation];
 }
 
