@@ -82,14 +82,14 @@ func (s *naps) tell(env *environment, peers *peerTable, seat Seat) bool {
 	return s.links[seat].told
 }
 
-// onEcho takes a fresh heartbeat, and returns the link's delay. The echo of the last beat before a nap is older than that.
+// onEcho takes a fresh heartbeat, and returns the link's delay. The echo of the last beat before a nap is older than that, by the nap at most.
 func (s *naps) onEcho(peers *peerTable, from Seat, offered bool, age ticks) (delay ticks) {
 	link := &s.links[from]
 	if link.offered, link.excuse = offered, 0; offered {
 		link.excuse = napTicks
 	}
 	if age > link.sinceSkipped {
-		return min(age, peers.seats[from].delay)
+		return max(min(age, peers.seats[from].delay), age-min(age, napTicks))
 	}
 	return age
 }

@@ -63,6 +63,7 @@ func (t *peerTable) mayGetNotes(env *environment, founders Seats, tip *Entry) bo
 }
 
 // awaitsNotes reports whether a peer has stored an entry, and lacks only notes to become a voter. It may not hear all who give them.
+// A late peer would ignore them, and they would keep its queue full.
 func (p *peer) awaitsNotes(tip *Entry) bool {
-	return tip.Reset.Notes > 0 && !p.status.Voter && p.vote.Head == tip.Point()
+	return tip.Reset.Notes > 0 && !p.status.Voter && p.vote.Head == tip.Point() && !p.late()
 }

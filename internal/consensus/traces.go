@@ -47,7 +47,8 @@ func (t *peerTable) traced(env *environment, sealed Point) uint64 {
 	return max(spared, t.reachedBy(env, 2, sealed, func(p *peer) uint64 { return p.vote.Sealed }))
 }
 
-// hurrySeal has a new seal written at once, if too few seats keep up for a spare holder to be expected.
+// hurrySeal has a new seal written at once, if too few seats keep up for a spare holder to be expected. A straggler
+// does not, even if a quiet spell has left it level.
 func (n *Node) hurrySeal() {
 	env, seal := &n.env, &n.confirmer.confirmed
 	if !seal.Above(n.mark.Seal.Point) {
@@ -57,7 +58,7 @@ func (n *Node) hurrySeal() {
 	keepUp := n.peers.where(env, func(_ Seat, p *peer) bool {
 		return p.silence <= batchGrace && p.vote.Head.Position+lag >= seal.Position
 	})
-	if keepUp.Count() < withSpare(env) {
+	if (keepUp &^ n.stragglers.seats(env)).Count() < withSpare(env) {
 		n.storeSeal(seal)
 	}
 }
