@@ -21,14 +21,16 @@ func (g *stage) BootBesideAKilledVoter() (killed *node, put *operation) {
 	return cast[0], put
 }
 
+// The quicker disk races with the roll call. The slower one would always lose.
 func TestAMinoritysBootAndARestartOpenNoEpoch(t *testing.T) {
 	t.Parallel()
+	delays := map[string]time.Duration{"200ms": 200 * time.Millisecond, "1s": time.Second}
 	for _, size := range []int{3, 9} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
-			tell(t, Options{Replicas: size}, func(g *stage) {
+			variants(t, Options{Replicas: size}, delays, func(g *stage, delay time.Duration) {
 				puts := g.Fill()
 				killed, put := g.BootBesideAKilledVoter()
-				killed.diskDelay = 200 * time.Millisecond
+				killed.diskDelay = delay
 				killed.start()
 				g.Run(5 * time.Second)
 				killed.diskDelay = g.nodes[(int(killed.seat)+1)%size].diskDelay
