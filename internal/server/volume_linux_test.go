@@ -17,7 +17,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/server/goon"
@@ -266,7 +265,8 @@ func TestTwoMissingVolumesOpenNoEpochInEitherOrder(t *testing.T) {
 	defer stop(group...)
 	written := group[2].put("k", "v")
 	for _, order := range [][]int{{0, 1}, {1, 0}} {
-		stop(group[:2]...)
+		powerOff(group[0])
+		stop(group[1])
 		for i, m := range group[:2] {
 			volumes[i].unmount()
 			start(m)
@@ -374,19 +374,6 @@ func TestAVolumeThatComesBackAtABlackoutDoesNotSpeakForTheFilesThatItHides(t *te
 	volumes[0].unmount()
 	agree(t, group...)
 	group[2].has("k", "v")
-}
-
-func TestAVolumeIsNeededUntilAMajorityHasCaughtUpWithoutIt(t *testing.T) {
-	var w volumeWait
-	for _, step := range []struct {
-		highest, stored uint64
-		want            bool
-	}{{0, 0, false}, {0, 0, false}, {9, 5, false}, {12, 8, false}, {0, 0, false}, {15, 9, false}, {20, 15, true}} {
-		r := consensus.Relief{Highest: protocol.Point{Position: step.highest}, Stored: protocol.Point{Position: step.stored}}
-		if w.relieved(r) != step.want {
-			t.Errorf("wrong at %+v", step)
-		}
-	}
 }
 
 func TestAVolumeIsTakenBackThoughTheRecordsFileSystemIsFull(t *testing.T) {

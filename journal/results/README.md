@@ -9,6 +9,8 @@ Three pages sum up the runs until `ad3443f`: [the 77 promises](2027-01-07-the-77
 | date | page | commit | outcome |
 | --- | --- | --- | --- |
 | | **The promises** | | |
+| 2027-01-09 | [Attempts on landmarks](2027-01-09-attempts-on-landmarks.md) | `a727cca` | **Two losses and two falling stamps, mended** |
+| 2027-01-09 | [Attempts on late volumes](2027-01-09-attempts-on-late-volumes.md) | `a3a60bb` | **Four losses mended, and one open** |
 | 2027-01-09 | [Attempts to break the fourth fixes to the core](2027-01-09-attempts-to-break-the-fourth-fixes-to-the-core.md) | `4cfc60f` | **Three regressions, of which two lost writes** |
 | 2027-01-09 | [Attempts to break the second fixes to the front end](2027-01-09-attempts-to-break-the-second-fixes-to-the-front-end.md) | `8c5499d` | No fault, but most of the fixes were only read |
 | 2027-01-09 | [Attempts to break the third fixes to locks and tools](2027-01-09-attempts-to-break-the-third-fixes-to-locks-and-tools.md) | `4cfc60f` | **Four regressions, and one fix that was not whole** |
@@ -78,3 +80,5 @@ Three pages sum up the runs until `ad3443f`: [the 77 promises](2027-01-07-the-77
 | 2027-01-09 | [Attempts on the rule for stale keys](2027-01-09-attempts-on-the-rule-for-stale-keys.md) | `4e4a286` | **Node's election escaped it;** in 16,287 holds, only `etcdctl lock` overlapped another |
 | 2027-01-09 | [Attempts on the fleet's checks](2027-01-09-attempts-on-the-fleets-checks.md) | `5c840a2` | Reports that were lost at the very end passed; nothing else did |
 | 2027-01-09 | [Attempts on disputed clocks and pledges](2027-01-09-attempts-on-disputed-clocks-and-pledges.md) | `5c840a2` | A damaged pledge stopped changes; no stamp fell in 800 blackouts |
+| 2027-01-09 | [Attempts on forks, lost values and endpoints](2027-01-09-attempts-on-forks-lost-values-and-endpoints.md) | `a727cca` | **A Python child could hang in TLS;** a slow spell slowed failover; other names for the members cost connections |
+| 2027-01-09 | [Attempts on the drawn first epoch](2027-01-09-attempts-on-the-drawn-first-epoch.md) | `0223ec6` | One mutant survived; no epoch repeated in 14 reverts |

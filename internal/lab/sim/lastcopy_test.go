@@ -152,3 +152,47 @@ func TestADiskThatARollCallDidNotSeeSetsItsSealedWritesAside(t *testing.T) {
 		g.Exports(g.nodes[2:3], put)
 	})
 }
+
+// The mark gets a write's seal a moment after the client gets its answer.
+func TestADiskThatARollCallDidNotSeeSetsAsideAWriteThatItHadNotSealed(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.Put("feeder/6")
+		g.Run(time.Second)
+		images := []disks{g.nodes[0].clone(), g.nodes[1].clone(), g.nodes[2].clone()}
+		cast := g.Cast()
+		g.CutOff(cast[2])
+		put, holder := g.put(cast[0], "feeder/7"), cast[1]
+		var latest disks // as a power cut leaves them before the seal is stored
+		for sealed, end := g.Mark(holder).Seal, g.now+time.Second; g.Mark(holder).Seal == sealed && g.now < end; g.Run(10 * time.Microsecond) {
+			latest = holder.clone()
+		}
+		g.await(put)
+		g.Demand(latest.clone().deface(put), "%v has not stored %v", holder, put)
+		g.bootOn(images)
+		g.Heal()
+		g.ConvergesWithin(bound)
+		holder.cutPower()
+		g.Swap(holder, latest)
+		g.ConvergesWithin(bound)
+		g.Demand(!g.Has(put), "the group has kept the write")
+		g.Demand(len(g.Histories(holder)) > 0, "the write is not set aside")
+	})
+}
+
+// A leader that is cut off has entries that no other log has, and at a higher position than the log that wins.
+func TestABlackoutSetsNoTailAsideThatItsRollCallSaw(t *testing.T) {
+	variants(t, Options{Replicas: 5}, map[string]bool{"all in touch": false, "the leader was cut off": true}, func(g *stage, cut bool) {
+		g.KeepWriting()
+		g.Run(300 * time.Millisecond)
+		if cut {
+			g.CutOff(g.Cast()[0])
+			g.Run(g.between(0, time.Second))
+		}
+		g.PowerCycle(g.nodes...)
+		g.Heal()
+		g.ConvergesWithin(bound)
+		g.StopWriting()
+		g.CalledTheRoll(1)
+		g.SetNothingAside(g.nodes...)
+	})
+}

@@ -8,6 +8,7 @@ import threading
 import time
 import weakref
 from collections.abc import Callable
+from pathlib import Path
 from typing import ParamSpec
 
 log = logging.getLogger("keelhaul")
@@ -17,6 +18,11 @@ P = ParamSpec("P")
 # Without this function, which Python 3.10 never uses, the timeouts of module threading go by the wall clock.
 STEADY_TIMEOUTS = sys.platform == "win32" or bool(sysconfig.get_config_var("HAVE_SEM_CLOCKWAIT"))
 TIME_TO_EXEC = 0.1  # seconds
+
+# A fork waits for this. Hold it around work that takes locks which a child cannot replace, and never for the network.
+no_fork = threading.RLock()
+_this_thread = threading.local()
+_ending: list[Path] = []  # where Linux shows the threads that have done their work
 
 
 def now() -> float:
@@ -46,7 +52,15 @@ def event_like(inherited: threading.Event) -> threading.Event:
 
 
 def start(work: Callable[P, None], *args: P.args, **kwargs: P.kwargs) -> None:
-    threading.Thread(target=work, args=args, kwargs=kwargs, name=f"keelhaul {work.__qualname__}", daemon=True).start()
+    def run() -> None:
+        _this_thread.work = work
+        try:
+            work(*args, **kwargs)
+        finally:
+            with no_fork:
+                _ending[:] = [*filter(os.path.exists, _ending), Path(f"/proc/self/task/{threading.get_native_id()}")]
+
+    threading.Thread(target=run, name=f"keelhaul {work.__qualname__}", daemon=True).start()
 
 
 def call_back(callback: Callable[P, object] | None, *args: P.args, **kwargs: P.kwargs) -> None:
@@ -72,8 +86,17 @@ class Inheritable:
 _inheritable: weakref.WeakSet[Inheritable] = weakref.WeakSet()
 
 
+def _before_fork() -> None:
+    """OpenSSL takes a lock in a thread's very last moment, after all of Python's code."""
+    no_fork.acquire()
+    deadline = now() + 1
+    while any(map(os.path.exists, _ending)) and now() < deadline:
+        time.sleep(0.001)
+
+
 def _after_fork() -> None:
-    works = [work for one in list(_inheritable) for work in one._part_from_parent()]
+    going_on = getattr(_this_thread, "work", None)  # if a callback has forked
+    works = [work for one in list(_inheritable) for work in one._part_from_parent() if work != going_on]
 
     def resume() -> None:
         time.sleep(TIME_TO_EXEC)  # A child that only starts another program should run no callback.
@@ -85,4 +108,5 @@ def _after_fork() -> None:
 
 
 if sys.platform != "win32":
+    os.register_at_fork(before=_before_fork, after_in_parent=no_fork.release, after_in_child=no_fork.release)
     os.register_at_fork(after_in_child=_after_fork)
