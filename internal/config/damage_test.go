@@ -278,7 +278,7 @@ func TestEditsTakeEffect(t *testing.T) {
 		{`"8GiB"`, `"4GiB"`},
 		{`"256MiB"`, `"64MiB"`}, // with the empty line, the length is as before
 		{`"8GiB"`, `"16GiB"`},
-		{`"1GiB"`, `"1MiB"`},
+		{`"2GiB"`, `"2MiB"`},
 		{":2380", ":2580"},
 		{":23", ":33"},             // one bit, in several lines
 		{"127.0.0.1", "127.0.0.3"}, // likewise

@@ -45,7 +45,7 @@ type file struct {
 const (
 	defaultQuota            = "8GiB"
 	defaultHistory          = "256MiB"
-	defaultConnectionMemory = "1GiB"
+	defaultConnectionMemory = "2GiB"
 )
 
 func resolve(base, path string) string {

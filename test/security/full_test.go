@@ -24,7 +24,7 @@ func TestAFullReplicaKeepsItsClientsAndItsWorker(t *testing.T) {
 		t.Run(fmt.Sprint("TLS ", secure), func(t *testing.T) {
 			g := startGroup(t, 1, secure)
 			restart, path := g.Kill(0), config.Path(g.Dir(), 0)
-			os.WriteFile(path, bytes.Replace(must(os.ReadFile(path)), []byte(`connection_memory = "1GiB"`), []byte(`connection_memory = "16MiB"`), 1), 0o644)
+			os.WriteFile(path, bytes.Replace(must(os.ReadFile(path)), []byte(`connection_memory = "2GiB"`), []byte(`connection_memory = "16MiB"`), 1), 0o644)
 			restart()
 			g.awaitServing()
 			late, dial := client.Config{Endpoints: g.Endpoints(), Timeout: 3 * time.Second}, g.dialPlain

@@ -69,11 +69,11 @@ func (g *group) stateMiB() int {
 func TestMemoryUnderAttack(t *testing.T) {
 	g := startGroup(t, 1, false)
 	// A small connection_memory must fit in the usual bound. The default does not, and comes on top.
-	spare := 512 + 1024
+	spare := 512 + 2048
 	if !*full {
 		spare = 512
 		restart, path := g.Kill(0), config.Path(g.Dir(), 0)
-		os.WriteFile(path, bytes.Replace(must(os.ReadFile(path)), []byte(`connection_memory = "1GiB"`), []byte(`connection_memory = "64MiB"`), 1), 0o644)
+		os.WriteFile(path, bytes.Replace(must(os.ReadFile(path)), []byte(`connection_memory = "2GiB"`), []byte(`connection_memory = "64MiB"`), 1), 0o644)
 		restart()
 	}
 	honest := must(client.New(client.Config{Endpoints: g.Endpoints(), Timeout: patience / 4}))
@@ -123,7 +123,7 @@ func TestMemoryUnderAttack(t *testing.T) {
 	}
 }
 
-// The default leaves room for 20,000 controllers on one replica, which the bound does not.
+// The default leaves room for 40,000 controllers on one replica, which the bound does not.
 func TestKnownBugClientsCanPassTheBoundOnMemory(t *testing.T) {
 	g := startGroup(t, 1, false)
 	g.awaitServing()

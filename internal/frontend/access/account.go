@@ -18,7 +18,7 @@ type Limits struct {
 }
 
 func (l Limits) orDefaults() Limits {
-	return Limits{cmp.Or(l.Connections, maxConnections()), cmp.Or(l.Standing, 1<<30), cmp.Or(l.Passing, 224<<20)}
+	return Limits{cmp.Or(l.Connections, maxConnections()), cmp.Or(l.Standing, 2<<30), cmp.Or(l.Passing, 224<<20)}
 }
 
 // spareDescriptors is how many file descriptors clients may not use, so that the log, the peers and

@@ -95,6 +95,25 @@ func TestAFullPortRefusesJSONButNotItsOwnProbe(t *testing.T) {
 	}
 }
 
+func TestALargeRecordIsChargedForTheBufferThatItLeaves(t *testing.T) {
+	authority := newIssuer()
+	config, client := authority.port(t, access.Config{}), authority.client("rtu", false)
+	client.DynamicRecordSizingDisabled = true
+	conn := tls.Client(dialFrom(t, 2, serve(t, config)), client)
+	if err := greeting(conn); err != nil {
+		t.Fatal(err)
+	}
+	before, framer := config.Access.Held().Standing, http2.NewFramer(conn, conn)
+	framer.WriteSettings()
+	framer.WriteRawFrame(0xff, 0, 0, make([]byte, 16_000))
+	framer.WritePing(false, [8]byte{})
+	for must(framer.ReadFrame()).Header().Type != http2.FramePing {
+	}
+	if more := config.Access.Held().Standing - before; more < 12_000 || more > 40_000 {
+		t.Error("it is charged", more, "bytes more")
+	}
+}
+
 func TestAHandshakeThatWaitsForItsTurnIsNotHung(t *testing.T) {
 	waitsForLooks(t)
 	authority := newIssuer()

@@ -26,7 +26,8 @@ func (l *Listener) shakeHands(s *socket) (_ *tls.Conn, isGRPC bool, err error) {
 	s.handshake = h
 	err = secure.Handshake()
 	h.yield()
-	s.handshake = nil
+	s.handshake, s.buffered = nil, maxHandshakeBytes-h.allowance
+	s.address.Caller.Occupy(tlsBytes + handshakeCopies*s.buffered - handshakeBytes)
 	switch plain, isPlain := errors.AsType[tls.RecordHeaderError](err); {
 	case isPlain && plain.Conn != nil:
 		h.refusal = fmt.Errorf("%w: it speaks plain text", rights.ErrMissing)

@@ -28,6 +28,7 @@ func (l *Listener) route(s *socket, toHTTP *handoff) {
 		toHTTP.give(guard(conn, &s.address))
 	default:
 		s.polled = true
+		s.address.Caller.Occupy(polledBytes - routineBytes)
 		l.grpc.Adopt(s.Conn, conn, &s.address)
 	}
 }

@@ -15,8 +15,13 @@ import (
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 )
 
-// What a connection can cost while idle, in heap and stacks. One in the loop usually takes a third of that.
-const connectionBytes, tlsBytes = 20 << 10, 16 << 10
+// What a connection takes while idle, in heap and stacks. See journal/clients/charge-a-connection-what-it-uses.md.
+const (
+	// routineBytes is for one that has a goroutine, and polledBytes for one in the loop.
+	routineBytes, polledBytes = 20 << 10, 3 << 10
+	// After its handshake TLS keeps tlsBytes, and so many copies of what the client sent: in two buffers, and as parsed.
+	handshakeBytes, tlsBytes, handshakeCopies = 16 << 10, 5 << 10, 3
+)
 
 // socket is a connection that has a caller, and tells it when it is closed.
 type socket struct {
@@ -29,6 +34,8 @@ type socket struct {
 	open context.Context
 	// polled is set once package rpc has the connection, and does the pacing and counting.
 	polled bool
+	// buffered is as much of TLS's buffer for records as has been charged, or 0 in plain text. That never shrinks.
+	buffered int
 	// reading is set while Read runs, and queued while a handshake waits for a turn.
 	reading, queued atomic.Bool
 }
@@ -45,9 +52,9 @@ func (c closer) Close() error {
 }
 
 func (l *Listener) enter(conn net.Conn) *socket {
-	cost := connectionBytes
+	cost := routineBytes
 	if l.tls != nil {
-		cost += tlsBytes
+		cost += handshakeBytes
 	}
 	polled := poll.Wrap(conn)
 	open, notify := context.WithCancel(context.Background())
@@ -82,7 +89,12 @@ func (s *socket) Presence() backend.Presence {
 func (s *socket) Read(buffer []byte) (int, error) {
 	if s.handshake != nil {
 		return s.handshake.read(s, buffer)
-	} else if s.polled {
+	}
+	if s.buffered > 0 && len(buffer) > s.buffered {
+		s.address.Caller.Occupy(len(buffer) - s.buffered)
+		s.buffered = len(buffer)
+	}
+	if s.polled {
 		return s.Conn.Read(buffer)
 	}
 	s.reading.Store(true)

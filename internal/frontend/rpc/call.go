@@ -50,8 +50,8 @@ type Call struct {
 	gone atomic.Bool
 }
 
-// callBytes is about what a call takes that has no goroutine.
-const callBytes = 1 << 10
+// A call takes about callBytes. A stream takes streamBytes more, mostly for its context, and a goroutine routineBytes.
+const callBytes, streamBytes, routineBytes = 1 << 10, 5 << 9, 16 << 10
 
 func (c *conn) begin(stream uint32, h *headers, ends bool) {
 	call := &Call{conn: c, method: c.loop.server.methods[h.values[namePath]], needsLeader: h.values[nameLeader] == 1}
@@ -66,7 +66,7 @@ func (c *conn) begin(stream uint32, h *headers, ends bool) {
 	call.occupy(callBytes)
 	if call.method.stream != nil {
 		call.lasting.Store(true)
-		call.occupy(callBytes) // for its context
+		call.occupy(streamBytes)
 	}
 	if call.method.open != nil {
 		call.handler = call.method.open(call)

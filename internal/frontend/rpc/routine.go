@@ -76,7 +76,7 @@ func (r *routine) start() {
 	address, serve := *r.call.conn.address, r.serve
 	address.Transport, address.Custody, address.Sender = r, &r.custody, r.call
 	r.serve, r.ctx, r.arrived, r.drained = nil, address.Context(r.call.Context()), access.NewBell(), access.NewBell()
-	r.call.occupy(access.CallBytes)
+	r.call.occupy(routineBytes)
 	go func() {
 		err := serve()
 		r.mutex.Lock()
