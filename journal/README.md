@@ -191,6 +191,7 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [In an overload, admit what the group can serve in 120 ms](clients/admit-what-can-be-served-in-120-ms.md) | The quickest batch said little about the rest, whose clients sent copies. |
 | [A replica measures its lag by the clock, and then sends its clients away](clients/measure-lag-by-the-clock.md) | A starved process loses the ticks and polls that it would count. |
 | [A full port refuses the newcomer](clients/a-full-port-refuses-the-newcomer.md) | In a fleet, a client that is evicted comes back and evicts the next. |
+| [A connection is charged what it uses](clients/charge-a-connection-what-it-uses.md) | A replica was full with half of its room unused. |
 
 ## Security
 
