@@ -32,6 +32,9 @@ type call struct {
 	failures int
 	// refused is whether a busy replica has refused it.
 	refused bool
+	// overloads counts the final refusals, which may end an expendable call.
+	overloads  int
+	expendable bool
 	// trouble is why the last attempt failed.
 	trouble error
 

@@ -81,6 +81,8 @@ type Client struct {
 	replicas replicas
 	hedge    hedge
 	witness  witness
+	// owedAnswers is what it has yet to earn of the retries that it made in an overload.
+	owedAnswers int
 }
 
 // New returns a client. It does not connect, so it fails only for a bad Config.

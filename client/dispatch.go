@@ -35,6 +35,7 @@ func (c *Client) begin(ctx context.Context, request *pb.Request, awaited bool, d
 	if !call.write && request.GetTxn() != nil {
 		call.renewal = ctx.Value(partOfRenewal{}) != nil
 	}
+	call.expendable = request.GetLeaseRevoke() == nil
 	if _, limited := ctx.Deadline(); !limited {
 		call.deadline = now.Add(c.config.Timeout)
 	}
@@ -119,6 +120,7 @@ func (c *Client) receive(reply *pb.Reply, from *connection, now time.Time) bool 
 	default:
 		from.answered, c.replicas.revoked = now, time.Time{}
 		from.replica.failures, from.replica.trouble, c.replicas.failures, c.replicas.rebuffed = 0, nil, 0, 0
+		c.owedAnswers = max(c.owedAnswers-1, 0)
 		c.observe(stamp, now)
 		c.answer(a, response, now)
 		if call.write && len(reply.Wrapped) > reportBytes {
@@ -157,6 +159,10 @@ func (c *Client) failed(a *attempt, reply *pb.Reply, now time.Time) {
 	refused, trouble := reply.Failure == pb.Failure_FAILURE_REFUSED, errors.New(reply.Reason)
 	if !reply.Busy {
 		c.distrust(a, refused, trouble, now)
+		return
+	}
+	if refused && reply.Overloaded {
+		c.overloaded(a, trouble, now)
 		return
 	}
 	// If one replica is busy the others probably are, and a new connection would

@@ -48,6 +48,7 @@ package client
 //
 //	op, span, result, wire   what can be asked, and its translation
 //	call, dispatch           the life of a call, and of its attempts
+//	overload                 how few calls are repeated when the group has too many
 //	session                  the numbers that make a write apply once
 //	witness, epoch           the newest stamp and seal, and news of a reset
 //	replicas, hedge, homing  which replica is home, when to leave it, and when to go back

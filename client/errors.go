@@ -41,7 +41,8 @@ var (
 	// comes with the reason why the call ended, such as its context's error.
 	ErrUnavailable = errors.New("keelhaul: no answer from the group")
 	// ErrBusy means that a call was not sent: the client has [Config.MaxInFlight]
-	// calls, or a thousand that an overloaded group has refused.
+	// calls, or a thousand that a busy group has refused. Together with ErrUnavailable
+	// it means that the group is overloaded. Wait before you try again.
 	ErrBusy   = errors.New("keelhaul: too many calls in flight")
 	ErrClosed = errors.New("keelhaul: client is closed")
 	// ErrRevoked means that replicas refuse the client's certificate. Later calls try

@@ -123,7 +123,7 @@ func (c *Client) lock(ctx context.Context, name string, options LockOptions, wai
 }
 
 func (l *Lock) acquire(ctx context.Context, grace time.Duration, wait bool) error {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(insist(ctx))
 	defer cancel()
 	defer context.AfterFunc(l.lease.ctx, cancel)()
 

@@ -217,7 +217,9 @@ type Reply struct {
 	// In a watch's sign of life: the number of the last response.
 	Responses uint64 `protobuf:"varint,7,opt,name=responses,proto3" json:"responses,omitempty"`
 	// In a watch: the voters, as in Replies. This replica may be cut off, and not know of later ones.
-	Voters        []*Member `protobuf:"bytes,8,rep,name=voters,proto3" json:"voters,omitempty"`
+	Voters []*Member `protobuf:"bytes,8,rep,name=voters,proto3" json:"voters,omitempty"`
+	// With busy: the overload has lasted. Repeat few such calls, and not soon.
+	Overloaded    bool `protobuf:"varint,9,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -306,6 +308,13 @@ func (x *Reply) GetVoters() []*Member {
 		return x.Voters
 	}
 	return nil
+}
+
+func (x *Reply) GetOverloaded() bool {
+	if x != nil {
+		return x.Overloaded
+	}
+	return false
 }
 
 type Replies struct {
@@ -886,7 +895,7 @@ const file_keelhaul_v1_service_proto_rawDesc = "" +
 	"\x05seals\x18\x02 \x03(\fR\x05seals\x12&\n" +
 	"\x0fnotify_after_ms\x18\x03 \x01(\rR\rnotifyAfterMs\x12\x1d\n" +
 	"\n" +
-	"seen_index\x18\x04 \x01(\x04R\tseenIndex\"\xec\x01\n" +
+	"seen_index\x18\x04 \x01(\x04R\tseenIndex\"\x8c\x02\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awrapped\x18\x02 \x01(\fR\awrapped\x12.\n" +
@@ -895,7 +904,10 @@ const file_keelhaul_v1_service_proto_rawDesc = "" +
 	"\x04busy\x18\x05 \x01(\bR\x04busy\x12\x12\n" +
 	"\x04seal\x18\x06 \x01(\fR\x04seal\x12\x1c\n" +
 	"\tresponses\x18\a \x01(\x04R\tresponses\x12+\n" +
-	"\x06voters\x18\b \x03(\v2\x13.keelhaul.v1.MemberR\x06voters\"\x96\x01\n" +
+	"\x06voters\x18\b \x03(\v2\x13.keelhaul.v1.MemberR\x06voters\x12\x1e\n" +
+	"\n" +
+	"overloaded\x18\t \x01(\bR\n" +
+	"overloaded\"\x96\x01\n" +
 	"\aReplies\x12,\n" +
 	"\areplies\x18\x01 \x03(\v2\x12.keelhaul.v1.ReplyR\areplies\x12\x12\n" +
 	"\x04seal\x18\x02 \x01(\fR\x04seal\x12\x1c\n" +

@@ -174,6 +174,7 @@ func fill(reply *pb.Reply, wrapped []byte, err error) {
 		reply.Wrapped = wrapped
 	case errors.Is(err, backend.ErrRefused):
 		reply.Failure, reply.Reason = pb.Failure_FAILURE_REFUSED, err.Error()
+		reply.Overloaded = errors.Is(err, backend.ErrFinal) && !errors.Is(err, backend.ErrCold)
 	default:
 		reply.Failure, reply.Reason = pb.Failure_FAILURE_UNKNOWN, err.Error()
 	}

@@ -131,6 +131,8 @@ type Faults struct {
 	// Refuse executes nothing, Forget executes and reports an unknown outcome,
 	// and Swallow executes and says nothing until the faults change.
 	Refuse, Forget, Swallow float64
+	// Overload is Refuse, with a final refusal.
+	Overload float64
 	// Duplicate executes a request a second time, a little later.
 	Duplicate float64
 	// FlipRequest and FlipReply change one bit.
@@ -189,6 +191,8 @@ func (r *Replica) Submit(request backend.Request, done func(backend.Reply, error
 		done(backend.Reply{}, fmt.Errorf("%w: %w", backend.ErrRefused, faults.NotReady))
 	case faults.Instead != nil:
 		faults.Instead.Submit(request, done)
+	case happens(faults.Overload):
+		done(backend.Reply{}, backend.ErrFinal)
 	case happens(faults.Refuse):
 		done(backend.Reply{}, backend.ErrRefused)
 	default:
