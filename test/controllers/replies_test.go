@@ -12,6 +12,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -68,6 +69,25 @@ func TestRepliesThatCannotBeTaken(t *testing.T) {
 		c.want("add n 1", "unknown")
 		c.want("add n 1", "refused no_space")
 		c.want("delete k 1", "unknown") // The first copy may yet apply.
+	})
+}
+
+// Three retries are to spare at first, and ten answers earn another.
+func TestFewCallsAreRepeatedInAnOverload(t *testing.T) {
+	t.Parallel()
+	const busy, found = `503 "error":"busy"`, `200 "epoch":"1","index":"9","found":true,"key":"k","modified":"2","value":`
+	scripted(t, map[string][]string{
+		"get": slices.Concat(slices.Repeat([]string{busy, found + `"retried"`}, 3), []string{busy},
+			slices.Repeat([]string{found + `"calm"`}, 10), []string{busy, found + `"earned"`}),
+	}, func(c *driver) {
+		for range 3 {
+			c.want("get k", "retried")
+		}
+		c.want("get k", "unavailable")
+		for range 10 {
+			c.want("get k", "calm")
+		}
+		c.want("get k", "earned")
 	})
 }
 

@@ -117,7 +117,8 @@ static void fail_attempt(struct call *call, enum failure failure, const char *ca
     bool writes = call->kind == NUMBERED_WRITE || call->kind == PLAIN_WRITE;
     if ((failure == LOST || failure == SILENT) && call->attempt.sent && writes)
         call->in_doubt = true;
-    if (call->in_doubt && call->kind == PLAIN_WRITE)
+    if ((call->in_doubt && call->kind == PLAIN_WRITE) ||
+        (failure == BUSY && call->state == RUNNING && !khi_may_repeat(call)))
         khi_give_up(call, "", call->outcome.message);
 }
 

@@ -97,6 +97,7 @@ struct kh_client {
     char **urls;
     size_t endpoints, home; /* Home gets every request, until it fails one. */
     size_t silences;        /* attempts that have timed out since the last answer */
+    size_t owed_answers;    /* for the calls that it has repeated in an overload */
     int64_t usual_wait, last_wait;
     struct census *census; /* while one is under way */
     char *ca, *cert, *key, *producer;
@@ -163,6 +164,8 @@ __attribute__((format(printf, 4, 5))) kh_status khi_fail(struct outcome *outcome
 int64_t khi_patience(const struct call *call, int64_t at_first);
 /* Give the wait only if it was for the path and the group alone, and else -1. */
 void khi_answered(struct call *call, int64_t waited);
+/* Whether a call that was refused as busy may be sent again, which this then counts. */
+bool khi_may_repeat(struct call *call);
 /* Returns whether a refusal by most endpoints has now lasted. */
 bool khi_move_on(struct call *call, size_t endpoint, enum failure failure);
 

@@ -1,4 +1,5 @@
 #include <stdlib.h>
+#include <string.h>
 
 #include "internal.h"
 
@@ -27,10 +28,24 @@ void khi_answered(struct call *call, int64_t waited) {
         client->usual_wait = call->silences >= majority(call) ? waited : khi_min(waited, client->last_wait);
         client->last_wait = waited;
     }
+    client->owed_answers -= client->owed_answers > 0;
     call->failures = call->silences = client->silences = 0;
     call->shut_out_since = 0;
     free(call->refusers);
     call->refusers = NULL;
+}
+
+/* If each client repeats only one call for every ten that are answered, an overloaded group gets at most a tenth more.
+ */
+bool khi_may_repeat(struct call *call) {
+    enum { SPARE_RETRIES = 3, ANSWERS_PER_RETRY = 10 };
+    if (call->kind == STREAM || !strcmp(call->name, "lease/renew") || !strcmp(call->name, "lease/revoke") ||
+        !strcmp(call->name, "lock"))
+        return true;
+    if (call->client->owed_answers > (size_t)(SPARE_RETRIES - 1) * ANSWERS_PER_RETRY)
+        return false;
+    call->client->owed_answers += ANSWERS_PER_RETRY;
+    return true;
 }
 
 static bool count_refusers(struct call *call, size_t endpoint, enum failure failure) {
@@ -63,7 +78,10 @@ bool khi_move_on(struct call *call, size_t endpoint, enum failure failure) {
     if (failure == SILENT)
         client->silences = ++call->silences;
     call->failures += failure == BUSY ? client->endpoints : 1;
+    int64_t now = khi_now(), pause = (15 + rand_r(&client->seed) % 16) * doubling(call, 5);
+    if (failure == BUSY) /* A lease's renewal must have several more tries. */
+        pause = call->kind == STREAM ? 4 * pause : khi_min(4 * pause, khi_max((call->deadline - now) / 4, 50));
     if (failure == BUSY || call->failures % client->endpoints == 0)
-        call->retry_at = khi_now() + (15 + rand_r(&client->seed) % 16) * doubling(call, 5);
+        call->retry_at = now + pause;
     return count_refusers(call, endpoint, failure);
 }

@@ -38,13 +38,25 @@ class ShutOut(Declined):
 TROUBLES = (OSError, HTTPException, Damaged, Declined)
 
 
+# If each client repeats only one call for every ten that are answered, an overloaded group gets at most a tenth more.
+SPARE_RETRIES, ANSWERS_PER_RETRY = 3, 10
+
+
 class Pace:
-    """What a client has learnt of how long answers take."""
+    """What a client has learnt of how long answers take, and of overloads."""
 
     def __init__(self) -> None:
         self.usual = 0.0
         self.silences = 0  # attempts that have timed out since the last answer
+        self.owed_answers = 0  # for the calls that it has repeated in an overload
         self._last = math.inf
+
+    def may_repeat(self) -> bool:
+        """Whether a call that was refused as busy may be sent again, which this then counts."""
+        if self.owed_answers > (SPARE_RETRIES - 1) * ANSWERS_PER_RETRY:
+            return False
+        self.owed_answers += ANSWERS_PER_RETRY
+        return True
 
     def learn(self, waited: float, *, at_once: bool) -> None:
         """One long wait may have been an election, so it takes two."""
@@ -82,10 +94,11 @@ class Route:
         """Give the wait only if it was for the path and the group alone."""
         if waited is not None:
             self._transport.pace.learn(waited, at_once=self._silences >= self._majority)
+        self._transport.pace.owed_answers = max(self._transport.pace.owed_answers - 1, 0)
         self._failures = self._silences = self._transport.pace.silences = 0
         self._refusers, self._shut_out_since, self.refusal = set(), math.inf, None
 
-    def failed(self, address: str, trouble: Exception, longest_pause: float = 1) -> None:
+    def failed(self, address: str, trouble: Exception, longest_pause: float = math.inf) -> None:
         self.cause = f"{address}: {trouble}"
         self._count_refusers(address, trouble)
         if isinstance(trouble, TimeoutError):
@@ -97,7 +110,10 @@ class Route:
             self._failures += 1
             self._transport.leave(address)
         if self._rounds > rounds:
-            wait(self._transport.closed, min(random.uniform(0.03, 0.06) * (1 << min(rounds, 4)), longest_pause))
+            pause = random.uniform(0.03, 0.06) * (1 << min(rounds, 4))
+            if isinstance(trouble, Busy):  # A lease's renewal must have several more tries.
+                pause = min(4 * pause, max(longest_pause / 4, 0.05))
+            wait(self._transport.closed, min(pause, longest_pause))
 
     def _count_refusers(self, address: str, trouble: Exception) -> None:
         if isinstance(trouble, ShutOut):

@@ -37,6 +37,8 @@ BASE64 = re.compile(r"[A-Za-z0-9+/=]+")  # A seal with other bytes could spoil e
 
 
 # A reply is judged by its error, since no checksum covers its status. Only damage can make a path or a method wrong.
+# No overload ends these calls.
+INSISTENT_CALLS = ("lease/renew", "lease/revoke", "lock")
 DECLINING_ERRORS = ("unavailable", "behind", "busy", "no_such_call", "not_post")
 DOUBTFUL_ERRORS = ("unknown", "internal")
 
@@ -148,8 +150,9 @@ class Transport(Inheritable):
                 if connection:
                     self._release(address, connection, sound=isinstance(trouble, Busy))
                 in_doubt |= sent is not None and kind is not Kind.HARMLESS and not isinstance(trouble, Declined)
-                route.failed(address, trouble, deadline - now())
-                if in_doubt and kind is Kind.PLAIN_WRITE:
+                spent = isinstance(trouble, Busy) and name not in INSISTENT_CALLS and not self.pace.may_repeat()
+                route.failed(address, trouble, 0 if spent else deadline - now())
+                if spent or (in_doubt and kind is Kind.PLAIN_WRITE):
                     break
                 continue
             self._release(address, connection, sound=True)
