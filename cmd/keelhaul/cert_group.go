@@ -91,17 +91,19 @@ func (r *certRun) describeObeying(replicas int) string {
 	return fmt.Sprintf("The group has stored the list, and %d of %d replicas obey it already.\n", replicas, len(r.Group.Members()))
 }
 
-// tellReplicas returns the newest list of each that answers.
+// tellReplicas returns the newest list of each that answers, once their gateways obey it too.
 func (r *certRun) tellReplicas(signed []byte) (lists [][]byte, failures error) {
 	ctx, cancel := context.WithTimeout(r.ctx, replicasTimeout)
 	defer cancel()
 	answers, errs := make([]*pb.Revocations, protocol.MaxSeats), make([]error, protocol.MaxSeats)
 	r.eachSeat(func(seat int) { answers[seat], errs[seat] = r.tell(ctx, seat, &pb.Revocations{List: signed}) })
+	var lag uint32
 	for _, answer := range answers {
 		if answer != nil {
-			lists = append(lists, answer.List)
+			lists, lag = append(lists, answer.List), max(lag, answer.GatewaysLag)
 		}
 	}
+	time.Sleep(min(time.Duration(lag)*time.Millisecond, briefTimeout))
 	return lists, errors.Join(errs...)
 }
 

@@ -58,22 +58,17 @@ type gateway struct {
 // with the number of bytes of memory that it needs.
 func Run(ctx context.Context, c *Config, progress func(needs uint64)) error {
 	g := newGateway(c)
-	clients, err := net.Listen("tcp", c.Listen)
-	if err != nil {
-		return err
-	}
-	defer clients.Close()
 	web, err := net.Listen("tcp", c.HTTP)
 	if err != nil {
 		return err
 	}
 	defer web.Close()
-	g.log.Info("started", "version", version.String(), "clients", clients.Addr(), "http", web.Addr())
+	g.log.Info("started", "version", version.String(), "clients", c.Listen, "http", web.Addr())
 
 	life, stop := context.WithCancelCause(ctx)
 	var running sync.WaitGroup
 	running.Go(func() { stop(g.backend.Run(life, func() { g.tick(progress) })) })
-	running.Go(func() { stop(g.serveClients(life, clients, web.Addr())) })
+	running.Go(func() { stop(g.serveClients(life, web.Addr())) })
 	running.Go(func() { stop(g.review(life)) })
 	running.Go(func() { stop(worker.WatchTables(life)) })
 	running.Go(func() { stop(worker.PaceCollector(life, g.memory, &g.heap)) })
@@ -106,13 +101,18 @@ func newGateway(c *Config) *gateway {
 	return g
 }
 
-// serveClients begins once the group is known, since every reply names that. Until then clients wait in the port's backlog.
-func (g *gateway) serveClients(ctx context.Context, clients net.Listener, web net.Addr) error {
+// serveClients begins once the group is known, since every reply names that. Until then the port is closed, so clients go elsewhere.
+func (g *gateway) serveClients(ctx context.Context, web net.Addr) error {
 	select {
 	case <-g.backend.Joined():
 	case <-ctx.Done():
 		return nil
 	}
+	clients, err := net.Listen("tcp", g.config.Listen)
+	if err != nil {
+		return err
+	}
+	defer clients.Close()
 	b := g.backend
 	broker := watch.NewBroker(b)
 	defer broker.Close()

@@ -13,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/frontend/sieve"
 	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
@@ -43,6 +44,7 @@ func TestAGatewayInACabinet(t *testing.T) {
 	t.Run("another name is sent away", c.otherName)
 	t.Run("a thief of its key gets no more", c.thief)
 	t.Run("only a gateway may link", c.noGateway)
+	t.Run("it passes a signed list on", c.passesList)
 	t.Run("a client is revoked", c.revokeClient)
 	t.Run("its keys are renewed and damaged", c.keys)
 	t.Run("it is revoked", c.revokeGateway)
@@ -170,6 +172,14 @@ func (c *cabinet) thief(t *testing.T) {
 		"a label":         errorOf(l.ask("rtu-12-a", kvapi.OwnerOf("rtu-12-a"), kvapi.WithLabel(v1.WrapRequest(put("sub/12/x")), &v1.AuditLabel{Name: []byte("client")}))),
 	})
 
+	flood, stop := context.WithCancel(c.ctx)
+	var last error
+	for gateways, i := v1.NewGatewaysClient(c.dial(1, c.identity("gw-12").tls)), 0; i < 100 && last == nil; i++ {
+		last = errorOf(must(gateways.Link(flood)).Recv())
+	}
+	stop()
+	refused(t, "too many gateways", map[string]error{"a hundred links": last})
+
 	must(c.admin.etcd.Put(c.ctx, secretKey, secretValue))
 	must(c.admin.etcd.Put(c.ctx, "setpoints/12", "the last"))
 	history := must(itself(&v1.Request{Op: &v1.Request_History{History: &v1.HistoryRequest{Key: []byte{0}, RangeEnd: []byte{0}, StartRevision: first, PrevKv: true}}}))
@@ -193,12 +203,26 @@ func (c *cabinet) noGateway(t *testing.T) {
 	})
 }
 
+func (c *cabinet) passesList(t *testing.T) {
+	authority := must(config.OpenAuthority(c.Dir()))
+	list := must(authority.Revoke(map[string]uint64{"rtu-lost": 7}))
+	eventually(t, func(ctx context.Context) error {
+		return errorOf(v1.NewKeelhaulClient(c.inside.dial(0, c.near.tls)).Revoke(ctx, &v1.Revocations{List: list.Signed}))
+	})
+	eventually(t, func(ctx context.Context) error {
+		stored, err := v1.NewKeelhaulClient(c.dial(1, c.admin.tls)).Revoke(ctx, new(v1.Revocations))
+		if err == nil && !must(authority.Verify(stored.List)).Covers(list) {
+			t.Error("the group lacks it")
+		}
+		return err
+	})
+}
+
 func (c *cabinet) revokeClient(t *testing.T) {
 	c.issue("rtu-12-c", "--write", "sub/12/")
 	lost := c.inside.identity("rtu-12-c")
 	must(lost.etcd.Put(c.ctx, "sub/12/c", "1"))
 	c.cert("revoke", "rtu-12-c")
-	time.Sleep(time.Second) // a gateway, like a replica, may take half of that
 	refused(t, "revoked", map[string]error{"put": lost.post(c.ctx, "/keelhaul/v1/put", `{"key": "sub/12/c", "value": "2"}`)})
 }
 

@@ -477,7 +477,9 @@ type Revocations struct {
 	// In an answer: the replica's credentials have all that the list says of replicas,
 	// so it will refuse those even after it has lost its disks. In a request: that is
 	// enough for an answer if the group cannot store the list. That answer has no list.
-	Installed     bool `protobuf:"varint,2,opt,name=installed,proto3" json:"installed,omitempty"`
+	Installed bool `protobuf:"varint,2,opt,name=installed,proto3" json:"installed,omitempty"`
+	// In an answer: gateways are linked to the replica, and take up to so many milliseconds more to obey.
+	GatewaysLag   uint32 `protobuf:"varint,3,opt,name=gateways_lag,json=gatewaysLag,proto3" json:"gateways_lag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -524,6 +526,13 @@ func (x *Revocations) GetInstalled() bool {
 		return x.Installed
 	}
 	return false
+}
+
+func (x *Revocations) GetGatewaysLag() uint32 {
+	if x != nil {
+		return x.GatewaysLag
+	}
+	return 0
 }
 
 type MembersRequest struct {
@@ -915,10 +924,11 @@ const file_keelhaul_v1_service_proto_rawDesc = "" +
 	"\x06voters\x18\x06 \x03(\v2\x13.keelhaul.v1.MemberR\x06voters\"$\n" +
 	"\x0ePresentRequest\x12\x12\n" +
 	"\x04seal\x18\x01 \x01(\fR\x04seal\"\x11\n" +
-	"\x0fPresentResponse\"?\n" +
+	"\x0fPresentResponse\"b\n" +
 	"\vRevocations\x12\x12\n" +
 	"\x04list\x18\x01 \x01(\fR\x04list\x12\x1c\n" +
-	"\tinstalled\x18\x02 \x01(\bR\tinstalled\"\x10\n" +
+	"\tinstalled\x18\x02 \x01(\bR\tinstalled\x12!\n" +
+	"\fgateways_lag\x18\x03 \x01(\rR\vgatewaysLag\"\x10\n" +
 	"\x0eMembersRequest\"\x87\x01\n" +
 	"\x0fMembersResponse\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12-\n" +

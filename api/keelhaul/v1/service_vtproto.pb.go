@@ -406,6 +406,11 @@ func (m *Revocations) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GatewaysLag != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GatewaysLag))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Installed {
 		i--
 		if m.Installed {
@@ -894,6 +899,9 @@ func (m *Revocations) SizeVT() (n int) {
 	}
 	if m.Installed {
 		n += 2
+	}
+	if m.GatewaysLag != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GatewaysLag))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1953,6 +1961,25 @@ func (m *Revocations) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Installed = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewaysLag", wireType)
+			}
+			m.GatewaysLag = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GatewaysLag |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3607,6 +3634,25 @@ func (m *Revocations) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Installed = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewaysLag", wireType)
+			}
+			m.GatewaysLag = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GatewaysLag |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

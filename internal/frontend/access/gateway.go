@@ -2,6 +2,8 @@ package access
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
@@ -110,4 +112,12 @@ func (ctl *Controller) replaceList(signed []byte, to backend.Backend, request ba
 			to.Submit(request, done)
 		}
 	}()
+}
+
+// GatewaysLag is how long the gateways that are connected may go on with a list that the group has replaced.
+func (c *Caller) GatewaysLag() time.Duration {
+	if c.controller != nil && c.stranger && slices.ContainsFunc(c.controller.list(), (*Caller).IsGateway) {
+		return lookTrusted
+	}
+	return 0
 }

@@ -44,16 +44,16 @@ type Dock struct {
 	config Config
 
 	mutex sync.Mutex
-	// links has those that gateways use, and not those that they only consider.
+	// links is true for those that gateways use, and false for those that they only consider.
 	//
 	// Invariant: each of them is open.
 	// Restored: one whose connection has closed is dropped at the next count.
-	links map[*link]struct{}
+	links map[*link]bool
 }
 
 // New returns a dock that follows the backend's changes.
 func New(config Config) *Dock {
-	d := &Dock{config: config, links: map[*link]struct{}{}}
+	d := &Dock{config: config, links: map[*link]bool{}}
 	config.Backend.Follow(d.follow)
 	return d
 }
@@ -97,21 +97,27 @@ func (d *Dock) follow(changes []byte) {
 	}
 }
 
-func (d *Dock) attach(l *link) error {
+func (d *Dock) enter(l *link) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	name, limited := l.call.Caller().Client()
 	namesakes := 0
 	for other := range d.links {
-		if theirs, _ := other.call.Caller().Client(); theirs == name && other != l {
+		if theirs, _ := other.call.Caller().Client(); theirs == name {
 			namesakes++
 		}
 	}
 	if limited && namesakes >= maxLinks {
 		return errTooManyLinks
 	}
-	d.links[l] = struct{}{}
+	d.links[l] = false
 	return nil
+}
+
+func (d *Dock) attach(l *link) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.links[l] = true
 }
 
 func (d *Dock) detach(l *link) {
@@ -124,10 +130,10 @@ func (d *Dock) detach(l *link) {
 func (d *Dock) Gateways() (names []string) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	for l := range d.links {
+	for l, used := range d.links {
 		if caller := l.call.Caller(); caller.Closed() {
 			delete(d.links, l)
-		} else {
+		} else if used {
 			name, _ := caller.Client()
 			names = append(names, name)
 		}

@@ -64,6 +64,8 @@ func newLink(d *Dock, call *rpc.Call) *link {
 	l := &link{dock: d, call: call, opened: time.Now(), heardAt: time.Now(), alarm: time.AfterFunc(lookInterval, call.Wake)}
 	if l.calls.link = l; !call.Caller().IsGateway() {
 		l.failure = errNoGateway
+	} else {
+		l.failure = d.enter(l)
 	}
 	return l
 }
@@ -140,9 +142,7 @@ func (l *link) take(in *pb.Upward) {
 
 func (l *link) mark(marks *pb.Marks) error {
 	if l.feed.sieve == nil {
-		if err := l.dock.attach(l); err != nil {
-			return err
-		}
+		l.dock.attach(l)
 		l.call.Caller().Occupy(sieveBytes)
 	}
 	return l.feed.mark(marks)

@@ -123,7 +123,11 @@ func (s *Service) Revoke(ctx context.Context, request *pb.Revocations) (*pb.Revo
 	default:
 		access.From(ctx).Hold(len(newest))
 		access.ReleaseWithCall(ctx, len(newest))
-		return &pb.Revocations{List: newest, Installed: len(newest) > 0 && access.From(ctx).Installed()}, nil
+		answer := &pb.Revocations{List: newest, Installed: len(newest) > 0 && access.From(ctx).Installed()}
+		if len(newest) > 0 {
+			answer.GatewaysLag = uint32(access.From(ctx).GatewaysLag().Milliseconds())
+		}
+		return answer, nil
 	}
 }
 

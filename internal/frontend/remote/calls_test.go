@@ -31,7 +31,7 @@ func TestRequestsPassOverALongPath(t *testing.T) {
 				time.Sleep(37 * ms)
 			}
 			r.sees(roundTrip, w, want...)
-			r.must(do(g, put("large", strings.Repeat("x", 100<<10))).err)
+			r.must(do(g, put("large", strings.Repeat("x", 500<<10))).err)
 			if view := g.View(); r.count("n") != 30 || g.inUse() != used || (view.RoundTrip-roundTrip).Abs() > 30*ms || used.histories.Load() > 0 {
 				t.Errorf("over %v it counted to %d with %d reads of history, and has %+v", roundTrip, r.count("n"), used.histories.Load(), view)
 			}

@@ -40,6 +40,8 @@ type carrier struct {
 	seen  seen
 	// outage is how long requests have been held back.
 	outage time.Duration
+	// calm is how long the current link has been good.
+	calm time.Duration
 }
 
 func newCarrier(w world, m *marks, config Config) *carrier {
@@ -92,6 +94,9 @@ func (c *carrier) tick(now time.Time) error {
 	if c.outage = max(c.outage, 0) + tick; c.usable() {
 		c.outage = 0
 	}
+	if c.calm = min(c.calm, time.Minute) + tick; c.current.grade() != good {
+		c.calm = 0
+	}
 	if c.group != "" && pb.GroupCheck(c.group) != c.groupCheck {
 		return corrupt.MemoryError("the group's name has changed")
 	}
@@ -110,6 +115,7 @@ func (c *carrier) view() *View {
 	view := &View{Group: c.groupID(), Leader: -1, Moves: c.moves, Trouble: c.trouble(), Outage: c.outage, groupTime: c.groupTime, timeAt: c.timeAt}
 	if l := c.current; l != nil {
 		view.Replica, view.Seat, view.RoundTrip, view.judge = l.address, int(l.standing.Seat), l.roundTrip, l.wire.judge()
+		view.steady = c.calm > 2*l.patience()
 		if view.Trouble == nil {
 			view.Leader = int(l.standing.Leader)
 		}

@@ -162,6 +162,7 @@ func (c *carrier) move(to *link) {
 		c.moves++
 	}
 	c.current, to.chosen, c.unwell, c.scoutIn = to, true, 0, scoutInterval/2+rand.N(scoutInterval)
+	c.calm = 0
 	c.marks.startOver()
 	delete(c.failures, to.address)
 	c.log.Info("using a replica", "address", to.address, "replica", fmt.Sprint("r", to.standing.Seat+1))

@@ -274,3 +274,14 @@ func (r *rig) raise(g *gateway, key string, calm *atomic.Bool) {
 		}
 	}
 }
+
+func TestALastChangeThatTheFeedLacksIsFoundByAPoll(t *testing.T) {
+	story(t, 1, func(r *rig) {
+		g := r.gateway()
+		w := g.watch("n", "")
+		r.within(2*time.Second, "it is steady", g.Steady)
+		g.inUse().skips.Store(true)
+		r.must(do(r.Backend, add("n")).err)
+		r.sees(700*ms, w, "1")
+	})
+}

@@ -92,6 +92,7 @@ type View struct {
 	Trouble error
 	Outage  time.Duration
 
+	steady bool
 	// The group's time was groupTime at timeAt.
 	groupTime, timeAt time.Time
 	judge             pb.GatewaysClient
@@ -265,6 +266,9 @@ func (b *Backend) ReportLost(revision int64) {
 		}()
 	}
 }
+
+// Steady implements [backend.Remote].
+func (b *Backend) Steady() bool { return b.View().steady }
 
 // Seal implements [backend.Backend].
 func (b *Backend) Seal(epoch, index uint64) []byte {

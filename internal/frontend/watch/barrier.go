@@ -12,11 +12,14 @@ import (
 // feedGrace is how long a barrier waits for the feed before turning to history.
 const feedGrace = 25 * time.Millisecond
 
+// steadyPolls spares a gateway's link, which may be thin: only one silent poll in so many runs a barrier.
+const steadyPolls = 5
+
 // poll runs a barrier when the feed is silent, since silence may mean either no changes or a
 // replica under repair. It also runs a barrier before progress is reported, so that the report is
 // not stale, and when the feed shows a new epoch.
 func (b *Broker) poll() {
-	for {
+	for polls := uint(0); ; polls++ {
 		var newEpoch bool
 		select {
 		case <-b.life.Done():
@@ -27,6 +30,9 @@ func (b *Broker) poll() {
 		}
 		b.unseen[polling].Store(0)
 		silent, due := b.survey(time.Now())
+		if b.remote != nil && b.remote.Steady() && polls%steadyPolls != 0 {
+			silent = false
+		}
 		if !b.listening.Load() || !silent && !newEpoch && len(due) == 0 || b.backend.Ready() != nil {
 			continue
 		}
