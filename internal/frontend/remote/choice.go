@@ -102,7 +102,8 @@ func (c *carrier) choose(now time.Time) {
 	if c.unwell = max(c.unwell, 0) + tick; own == good {
 		c.unwell = 0
 	}
-	searching := own == dead || c.unwell > grace
+	// To connect takes three round trips, so that begins before the link is given up.
+	searching := own == dead || c.unwell > grace || c.current.silent > c.current.patience()/2
 	if best := c.best(now); best != nil && (searching && best.grade() > own || best.grade() == good && own == good && best.standing.Gateways+2 <= c.current.standing.Gateways) {
 		c.move(best)
 	} else if searching {

@@ -131,3 +131,14 @@ func TestAGatewayServesOneGroup(t *testing.T) {
 		}
 	})
 }
+
+func TestAFarGatewayMovesWithinFourRoundTrips(t *testing.T) {
+	story(t, 2, func(r *rig) {
+		r.roundTrip = 600 * ms
+		g := r.gateway()
+		time.Sleep(20 * time.Second) // in which it measures the round trip
+		old := g.inUse()
+		old.pause(true)
+		r.within(2400*ms, "it moves", func() bool { return g.inUse() != old })
+	})
+}
