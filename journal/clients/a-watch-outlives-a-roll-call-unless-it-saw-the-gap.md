@@ -37,6 +37,8 @@ The meta has two more numbers instead, and only once there is a roll call. They 
 
 We meant to count the witnesses in the state machine, which sees both APIs. But a replay would count a guard again at each start, and page again.
 
+**Since then.** A watch that stays connected is judged by [what its client has been told](a-gateway-is-a-front-end-with-no-replica.md), and not by how far the feed has come.
+
 ## How many records
 
 There were 64. A group of one opens an epoch at each boot, so 64 boots would have pushed out the record of a real loss. Now 1,024 are kept, of which 64 may be of other epochs, which can have 130 KiB each.
