@@ -8,7 +8,7 @@ We had [blamed the rig](../results/2027-01-08-after-all-nine-are-starved.md). Bu
 **How we knew.** A tester put three replicas on one core, with a wire that kept time. They answered 14,000 calls a second while clients were served 3,000. The rest were copies, or had been given up.
 A trial that refused old calls ended that collapse. We then gave the model sockets, a loop that shares the processor with the group, and clients that copy and retry.
 
-**Options.** These are runs of that model. The first four columns are the percentage of what is possible that was served within 300 ms, and then that of renewals. *Dear* is 1.5 times the peak, where a refusal costs 30% of a call.
+**Options.** These are runs of that model, with one replica, before the two changes [below](#two-later-changes). The first four columns are the percentage of what is possible that was served within 300 ms, and then that of renewals. *Dear* is 1.5 times the peak, where a refusal costs 30% of a call.
 The next are the seconds until 99% are well after a pause of 5 s at 90% of the peak, where a refusal costs 10% and 15%; and after an outage that leaves the group slow.
 
 | | twice the peak | three times | dear | others beside a flood | pause | slow | failed after 2 s at a fifth of the peak |
@@ -23,11 +23,31 @@ The next are the seconds until 99% are well after a pause of 5 s at 90% of the p
 | renewals are like other calls | 98 / **44** | 98 / **27** | 95 / **50** | 100 / 100 | 2.6; 3.4 | 0.3 | 0 |
 | a client's own calls count no more than others' | 98 / 100 | 96 / 93 | 96 / 100 | **47** / 100 | 2.8; 4.1 | 4.5 | 0 |
 
-**Choice.** Package `admission`, which is pure. A call is admitted if its age, and the time to serve those ahead of it, fit a budget of 1 s. After refusals for 1 s, or a third of that with a full queue, the budget is 150 ms and refusals are final.
+**Choice.** Package `admission`, which is pure. A call is admitted if its age, and the time to serve those ahead of it, fit a budget of 1 s. After refusals for 1.5 s, or a quarter of that with a full queue, the budget is 150 ms and refusals are final.
 Both budgets grow with the group's own delay. Renewals have a room of their own, and no age shuts them out. A client's own calls count again in part, as in a switch's shared buffer, so nobody has to be named as a flood.
 
 **Wrong guesses.** That the group's own delay could be inferred while calls queue. By Little's law a slow group and a full one look the same. Letting the guess sink throttled a group of 215 ms to a quarter of its load for ever.
 Raising it when waits stayed long mistook a queue of renewals for delay, and three times the peak then served nothing in time. So, as in BBR, the queue is drained now and then, but only while waits are long.
+
+## Two later changes
+
+**The queue is the group's, and not a replica's.** A real run showed a delay of 534 ms, measured with a drained queue. Those few calls had waited behind other replicas'. In a model with several replicas, each then raised its budget in turn.
+Now only the end of a drain can raise the delay in an overload, and all replicas drain at about the same time, since they see the same waits.
+
+| nine replicas in the model | twice the peak | three times | twice, with jitter | twice, with a delay of 100 ms |
+| --- | --- | --- | --- | --- |
+| each measures alone | 98 / 100 | **18 / 14** | **16 / 13** | 63 / 62 |
+| all drain together | 97 / 100 | 96 / 88 | 83 / 89 | 97 / 99 |
+
+**Stale sockets are read last.** In real runs at twice the peak, the loop stayed 4 to 8 s behind while it refused everything: a late refusal comes after four copies. Now a connection whose bytes are over 300 ms old joins the line of bulky ones,
+and those that have caught up are refused at once, which stops their copies. These are the model's percentages of the peak that were prompt, at twice the peak after a pause of 3 s:
+
+| a refusal costs | 10% | 15% | 20% | 25% |
+| --- | --- | --- | --- | --- |
+| all are read in turn | 85 | 57 | 0 | 0 |
+| stale ones last | 85 | 66 | 38 | 16 |
+
+If the fresh calls were served meanwhile, and not refused, a pause at 90% of the peak took 6.8 s to pass, against 4.7.
 
 ## More that failed
 
@@ -40,7 +60,7 @@ Raising it when waits stayed long mistook a queue of renewals for delay, and thr
 
 Gone are the scaling by unread time, the count of held and of expected requests, the ration in an outage, the allowance for a cold store, the search for floods, and the flags that let a request past the limit.
 The batcher judges a request as it is submitted. etcd's API and HTTP ask the same question at a call's headers, which changes nothing unless the answer is no.
-The program is 99 lines longer all the same, of which 76 measure ages.
+The program is longer all the same: by 99 lines at first, of which 76 measure ages, and by about 35 more with the later changes.
 
 - **A call's age** in gRPC is an upper bound, from when the loop last found its socket empty. In HTTP it is the kernel's. A call that is decoded on a goroutine is judged by its age only at its headers, or a large one could never pass on a slow machine.
 - **The slow start of costly writes** (`window.go`) stays. It refuses nothing, and the rule cannot see what a write costs: beside cheap calls, the capacity stays high while a hundred costly writes all time out.
@@ -53,4 +73,5 @@ The program is 99 lines longer all the same, of which 76 measure ages.
 - A load whose copies cannot even be refused: four times the peak, where a refusal costs 24%, had not ended 6 s after the load fell.
 - Where a whole number of copies just fills the group, as two do at half of its peak, the queue neither grows nor drains. Calls are answered, but late: for 16 s in one run.
 - At 1.02 times the peak the overload ends and begins again, and 77% are prompt.
-- While the queue is drained, renewals are refused too: 7% of them at three times the peak.
+- While the queue is drained, renewals are refused too: 8 to 12% of them at three times the peak.
+- Refusing is not free. If a refusal costs 15% of a call, three times the peak leaves time for 65% of the peak at most.

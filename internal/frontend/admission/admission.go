@@ -21,7 +21,9 @@ const (
 	// So few calls make no queue. A longer wait than smooth shows one.
 	few, smooth = 2 * leastRoom, 110 * time.Millisecond
 	// An overload begins after refusals for onset, and ends after memory without them.
-	onset, memory = time.Second, 2 * time.Second
+	onset, memory = 1500 * time.Millisecond, 2 * time.Second
+	// drainEvery is the least time between two drains of the queue.
+	drainEvery = 3 * time.Second
 	// Even then one refusal in trickle invites a retry, so that clients leave a replica that has too many of them.
 	trickle = 32
 	// Capacities are in calls a second. With no queue, the group is believed to have at least idleCapacity.
@@ -39,9 +41,10 @@ const (
 type Controller struct {
 	// capacity is how many calls the group answers here in a second, or zero until that is known.
 	capacity int
-	// wait is what the latest batches took, and delay what they take with no queue. Waits have been long
-	// for unexplained, with no measurement of the delay.
-	wait, delay, unexplained time.Duration
+	// wait is what the latest batches took, and delay what they take with no queue.
+	wait, delay time.Duration
+	// unexplained is for how long waits have been long in an overload, and draining what is left of a drain.
+	unexplained, draining time.Duration
 	// strain is for how long calls have been refused. overload and deafness are what is left of those.
 	strain, overload, deafness time.Duration
 	// These count since the last review.
@@ -105,7 +108,7 @@ func (c *Controller) fits(call Call, ahead Load, standing Standing) bool {
 		budget, least = max(prompt, 2*c.delay), leastRoom
 	}
 	whole := max(int(float64(cmp.Or(c.capacity, maxCapacity))*budget.Seconds()), least)
-	if c.Overloaded() && c.unexplained > 3*time.Second+8*c.delay {
+	if c.draining > 0 {
 		whole = leastRoom // Only a drained queue tells a slow group from a full one.
 	} else if standing == Lagging && c.wait > 2*prompt && !call.Renewal {
 		whole, least = leastRoom, leastRoom // Even an overloaded peer would be quicker.
@@ -131,10 +134,12 @@ func (c *Controller) Deaf() bool { return c.deafness > 0 }
 func (c *Controller) Observe(answered, waiting int, wait time.Duration) {
 	if c.batches, c.answered = c.batches+1, c.answered+answered; waiting <= few && answered > 0 {
 		c.wait = (min(c.wait, 2*wait) + wait) / 2
-		c.delay, c.unexplained = c.wait, 0
 	} else {
 		c.wait += (wait - c.wait) / 8
-		c.delay = min(c.delay, c.wait)
+	}
+	// In an overload, even a few calls wait behind those of other replicas.
+	if c.wait < c.delay || waiting <= few && answered > 0 && !c.Overloaded() {
+		c.delay = c.wait
 	}
 }
 
@@ -143,11 +148,9 @@ func (c *Controller) Review(elapsed time.Duration) {
 	elapsed = min(max(elapsed, Period/2), 2*Period) // a pause of the process is no lasting trouble
 	c.wait = bound(c.wait, maxWait)
 	c.delay, c.deafness = bound(c.delay, c.wait), bound(c.deafness-elapsed, memory)
-	if c.unexplained = bound(c.unexplained, time.Minute) + elapsed; c.wait <= prompt*9/8 {
-		c.unexplained /= 2
-	}
+	c.reviewDelay(elapsed)
 	queued := c.batches != 0 && c.wait > max(smooth, c.delay*3/2)
-	if c.capacity = bound(c.capacity, maxCapacity); c.batches != 0 { // a stall says nothing of it
+	if c.capacity = bound(c.capacity, maxCapacity); c.batches != 0 && c.draining == 0 { // a stall says nothing of it
 		c.reviewCapacity(int(float64(bound(c.answered, maxCapacity))/elapsed.Seconds()), queued)
 	}
 
@@ -158,15 +161,37 @@ func (c *Controller) Review(elapsed time.Duration) {
 	case c.Overloaded():
 		c.overload += 3 * elapsed
 	case queued: // This is more than what a stall has left in the sockets.
-		c.strain += 3 * elapsed
+		c.strain += 4 * elapsed
 	default:
 		c.strain += elapsed
 	}
 	if c.strain >= onset {
-		c.strain, c.overload, c.unexplained = 0, memory, time.Minute
+		c.strain, c.overload, c.draining = 0, memory, c.drainTime()
 	}
 	c.batches, c.answered, c.refused = 0, 0, 0
 }
+
+// reviewDelay drains the queue if waits stay long, and takes what is left of them for the delay. The queue is
+// the whole group's. But all replicas see the same waits, and so drain it at about the same time.
+func (c *Controller) reviewDelay(elapsed time.Duration) {
+	c.unexplained, c.draining = bound(c.unexplained, time.Minute)+elapsed, bound(c.draining, c.drainTime())
+	switch due := c.unexplained > drainEvery; {
+	case !c.Overloaded() || c.wait <= smooth:
+		c.unexplained, c.draining = 0, 0
+	case c.draining > elapsed:
+		c.draining -= elapsed
+	case c.draining > 0:
+		if c.draining = 0; due {
+			c.delay, c.unexplained = c.wait, 0
+		}
+	case c.wait <= prompt*9/8:
+		c.unexplained /= 2
+	case c.unexplained > drainEvery+min(4*c.wait, 16*c.delay):
+		c.draining = c.drainTime()
+	}
+}
+
+func (c *Controller) drainTime() time.Duration { return 2*c.wait + 4*Period }
 
 // reviewCapacity believes the rate of answers if there was a queue. With none, more could have been served.
 func (c *Controller) reviewCapacity(rate int, queued bool) {

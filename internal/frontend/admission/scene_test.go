@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// A scene is one replica and its clients, in steps of a millisecond. The load is usual, or else under half of the
+// A scene is a replica and its clients, in steps of a millisecond. The load is usual, or else under half of the
 // peak, except from sceneBegins to sceneEnds. One processor reads the sockets and serves the calls.
 type scene struct {
 	// peak is the calls that can be served in a step, and load what is offered as a multiple of that.
@@ -27,7 +27,9 @@ type scene struct {
 	// As the scene begins, the controller becomes damaged, unread calls appear in the sockets, and admitted ones in the queue.
 	damaged          *Controller
 	unread, admitted int
-	seed             uint64
+	// peers is how many more replicas share the processor and the group's queue. They are not damaged.
+	peers int
+	seed  uint64
 }
 
 const sceneBegins, sceneEnds, playEnds = 3000, 28_000, 40_000
@@ -49,9 +51,22 @@ type call struct {
 	renewal, flood, ended        bool
 }
 
+type replica struct {
+	Controller
+	waiting, flooding Load
+}
+
 type waiting struct {
 	*call
+	at              *replica
 	admitted, ahead int
+}
+
+// A socket has had calls since some time, and was last read at heard.
+type socket struct {
+	at           *replica
+	calls        []*call
+	since, heard int
 }
 
 // A tally counts the calls that fell due in some span.
@@ -59,21 +74,19 @@ type tally struct{ offered, served, prompt, renewals, renewalsServed, renewalsPr
 
 type play struct {
 	scene
-	controller Controller
-	random     *rand.Rand
-	now        int
-	agenda     [playEnds + 2*giveUp][]func()
-	// sockets has what came since this lap of the loop began, and lap what is left of that. That all came after cleared.
-	sockets, lap      []*call
-	lapBegan, cleared int
-	queue             []waiting
-	waiting           Load
-	flooding          Load
-	// cost is that of reading one call of this lap.
-	cost       float64
-	lateIsWell bool
+	replicas []replica
+	random   *rand.Rand
+	now      int
+	agenda   [playEnds + 2*giveUp][]func()
+	// The sockets that have calls are ready, or stale and in line.
+	sockets     []socket
+	ready, line []*socket
+	queue       []waiting
+	lateIsWell  bool
 	// credit is the work that the processor may yet do.
 	credit float64
+	// loopCredit is the loop's part of that, and lineAhead how much more of it the line has had than the other sockets.
+	loopCredit, lineAhead float64
 	// tallies has one for each tenth of a second. renewed counts the answers to renewals, by when they came.
 	tallies [playEnds / 100]tally
 	renewed [playEnds / 100]int
@@ -100,7 +113,14 @@ func (p *play) begin() {
 func (p *play) send(c *call) {
 	if !c.ended {
 		c.copies++
-		p.sockets = append(p.sockets, c)
+		p.arrive(c)
+	}
+}
+
+func (p *play) arrive(c *call) {
+	s := &p.sockets[p.random.IntN(len(p.sockets))]
+	if s.calls = append(s.calls, c); len(s.calls) == 1 {
+		s.since, p.ready = p.now, append(p.ready, s)
 	}
 }
 
@@ -108,7 +128,8 @@ func (p *play) send(c *call) {
 func (p *play) rescue(c *call) {
 	var again func()
 	again = func() {
-		if p.send(c); !c.ended {
+		if c.pause != giveUp && !c.ended {
+			p.send(c)
 			p.in(c.pause, again)
 			c.pause *= 2
 		}
@@ -150,7 +171,7 @@ func (p *play) end(c *call, served bool) {
 	}
 }
 
-func (p *play) count(c *call, sign int) {
+func (r *replica) count(c *call, sign int) {
 	add := func(to *Load) {
 		if c.renewal {
 			to.Renewals += sign
@@ -158,39 +179,60 @@ func (p *play) count(c *call, sign int) {
 			to.Others += sign
 		}
 	}
-	if add(&p.waiting); c.flood {
-		add(&p.flooding)
+	if add(&r.waiting); c.flood {
+		add(&r.flooding)
 	}
 }
 
-func (p *play) admit(c *call) {
-	p.queue = append(p.queue, waiting{c, p.now, p.waiting.Renewals + p.waiting.Others})
-	p.count(c, 1)
+func (p *play) admit(c *call, r *replica) {
+	p.queue = append(p.queue, waiting{c, r, p.now, r.waiting.Renewals + r.waiting.Others})
+	r.count(c, 1)
 	p.read[p.now/1000]++
 }
 
-// readSockets spends some credit on the sockets, in no order. It knows only that a call came after the last lap began.
+// readSockets spends some credit as package rpc does. The line gets at least half.
 func (p *play) readSockets(credit float64) {
-	for began := false; credit > 0; credit, p.credit = credit-p.cost, p.credit-p.cost {
-		if len(p.lap) == 0 && !began {
-			began, p.lap, p.sockets, p.cleared, p.lapBegan = true, p.sockets, nil, p.lapBegan, p.now
-			// Half of the cost is the read's, which the calls of one connection share. Each has a call every 300 ms at the peak.
-			p.cost = p.arrival / 2 * (1 + min(300*p.peak/float64(len(p.lap)+1), 1))
-			p.random.Shuffle(len(p.lap), func(i, j int) { p.lap[i], p.lap[j] = p.lap[j], p.lap[i] })
+	for p.loopCredit = min(p.loopCredit, 0) + credit; p.loopCredit > 0 && len(p.ready)+len(p.line) > 0; {
+		var s *socket
+		if len(p.line) == 0 {
+			p.lineAhead = 0
 		}
-		if len(p.lap) == 0 {
-			return
+		inLine := len(p.ready) == 0 || p.lineAhead < 0
+		if inLine {
+			s, p.line = p.line[0], p.line[1:]
+		} else if s, p.ready = p.ready[0], p.ready[1:]; p.now-s.since >= inTime {
+			p.line = append(p.line, s)
+			continue
 		}
-		c, own := p.lap[0], Load{}
-		if p.lap = p.lap[1:]; c.flood {
-			own = p.flooding
+		// Half of the cost is the read's, which a socket's calls share.
+		cost := p.arrival / 2 * float64(1+len(s.calls))
+		if p.credit, p.loopCredit = p.credit-cost, p.loopCredit-cost; inLine {
+			p.lineAhead = min(p.lineAhead, 0) + cost
+		} else {
+			p.lineAhead -= cost
 		}
-		if verdict := p.controller.Judge(Call{millis(p.now - p.cleared), c.renewal, own}, p.waiting, Abreast); verdict == Admit {
-			p.admit(c)
+		p.judge(s)
+	}
+}
+
+// judge knows only a bound on the calls' age.
+func (p *play) judge(s *socket) {
+	age := millis(min(2*(p.now-s.since)+1, p.now-s.heard))
+	if len(p.line) > 0 {
+		age = max(age, millis(p.now-p.line[0].since))
+	}
+	for _, c := range s.calls {
+		var own Load
+		if c.flood {
+			own = s.at.flooding
+		}
+		if verdict := s.at.Judge(Call{age, c.renewal, own}, s.at.waiting, Abreast); verdict == Admit {
+			p.admit(c, s.at)
 		} else {
 			p.refuse(c, verdict)
 		}
 	}
+	s.calls, s.heard = s.calls[:0], p.now
 }
 
 // serve answers, as one batch, what the credit covers.
@@ -201,9 +243,14 @@ func (p *play) serve() {
 		return
 	}
 	p.in(p.delay*3/4+p.random.IntN(p.delay/2), func() {
-		p.controller.Observe(count, batch[count-1].ahead, millis(p.now-batch[0].admitted))
+		for i := range p.replicas {
+			r := &p.replicas[i]
+			if own := slices.DeleteFunc(slices.Clone(batch), func(c waiting) bool { return c.at != r }); len(own) > 0 {
+				r.Observe(len(own), own[len(own)-1].ahead, millis(p.now-own[0].admitted))
+			}
+		}
 		for _, c := range batch {
-			if p.count(c.call, -1); c.renewal {
+			if c.at.count(c.call, -1); c.renewal {
 				p.renewed[p.now/100]++
 			}
 			p.end(c.call, true)
@@ -218,7 +265,7 @@ func (p *play) expire() {
 		late = len(p.queue)
 	}
 	for _, c := range p.queue[:late] {
-		p.count(c.call, -1)
+		c.at.count(c.call, -1)
 		p.refuse(c.call, Retry)
 	}
 	p.queue = p.queue[late:]
@@ -238,16 +285,16 @@ func (p *play) offer() float64 {
 
 func (p *play) upset() {
 	if p.delay += p.slower; p.damaged != nil {
-		p.controller = *p.damaged
+		p.replicas[0].Controller = *p.damaged
 	}
 	for range p.closed {
 		p.begin()
 	}
 	for range p.unread {
-		p.sockets = append(p.sockets, &call{ended: true, renewal: p.random.IntN(4) == 0})
+		p.arrive(&call{ended: true, renewal: p.random.IntN(4) == 0})
 	}
 	for range p.admitted {
-		p.admit(&call{ended: true})
+		p.admit(&call{ended: true}, &p.replicas[0])
 	}
 }
 
@@ -256,6 +303,11 @@ func (s scene) play() *play {
 		s.usual = min(s.load, 0.45)
 	}
 	p := &play{scene: s, random: rand.New(rand.NewPCG(1, s.seed))}
+	p.sockets = make([]socket, int(300*s.peak)) // At the peak each has a call every 300 ms.
+	p.replicas = make([]replica, 1+s.peers)
+	for i := range p.sockets {
+		p.sockets[i].at = &p.replicas[i%len(p.replicas)]
+	}
 	for owed, flood, silent, reviewed := 0.0, 0.0, 0, 0; p.now < playEnds; p.now++ {
 		since := p.now - sceneBegins
 		if since == 0 {
@@ -290,7 +342,10 @@ func (s scene) play() *play {
 			p.serve()
 		}
 		if p.now-reviewed >= 100 {
-			if p.controller.Review(millis(p.now - reviewed)); outage {
+			for i := range p.replicas {
+				p.replicas[i].Review(millis(p.now - reviewed))
+			}
+			if outage {
 				p.expire()
 			}
 			reviewed = p.now

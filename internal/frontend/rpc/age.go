@@ -1,6 +1,10 @@
 package rpc
 
-import "time"
+import (
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/poll"
+)
 
 // The kernel does not say how long bytes have lain in a socket. But they came after the loop last found
 // it empty, which bounds a call's age. All times here count from origin.
@@ -13,6 +17,8 @@ type lap struct {
 	// cleared is when the last lap began. This one has had so many turns.
 	cleared, began time.Duration
 	turns          int
+	// stale is the age of the first connection that is in line for that.
+	stale time.Duration
 	// busy is when a socket was last ready. pulse rings the bell, lightSleep after it was set.
 	busy, set time.Duration
 	pulse     *time.Timer
@@ -63,6 +69,7 @@ func (l *loop) sleep() {
 // noteRead also follows a socket that one read does not empty.
 func (c *conn) noteRead(size int) {
 	b := &c.backlog
+	c.bulky = size >= min(bulkBytes*int(max((c.hearing.polled-b.since)/stale, 1)), poll.ReadBytes)
 	if b.read = b.since; c.socket.Drained(size) {
 		b.left = 0
 	} else if b.left -= size; b.left <= 0 {
@@ -71,7 +78,9 @@ func (c *conn) noteRead(size int) {
 	}
 }
 
-func (c *conn) arrived() time.Time { return origin.Add(c.backlog.read) }
+func (c *conn) arrived() time.Time {
+	return origin.Add(min(c.backlog.read, c.hearing.polled-c.loop.lap.stale))
+}
 
 // Arrived is the earliest time at which the connection's latest bytes can have reached its socket.
 func (c *Call) Arrived() time.Time { return c.conn.arrived() }
