@@ -49,6 +49,23 @@ and those that have caught up are refused at once, which stops their copies. The
 
 If the fresh calls were served meanwhile, and not refused, a pause at 90% of the peak took 6.8 s to pass, against 4.7.
 
+## On the rig
+
+Single runs of `bench/measure --small --group-cores 1`, with 3,000 hasty clients, 20 MB, no caps on disks, and windows of 8 to 21 s. The machine had other work, which halved the peak at times. Earlier runs are left out, in most of which it starved the generator.
+
+| | `00e228b` | this rule |
+| --- | --- | --- |
+| five replicas: the peak, ops/s | 19,000 | 18,800 |
+| twice that: served within 300 ms, of the peak; of renewals | 60%; 65% | 76%; 67% |
+| a stall of 5 s at 90%: 99% are served, and are prompt | over 13 s | 6.5 s, and 8.5 |
+| three replicas: the peak | 22,800 | 28,900 |
+| twice that | 4%; 4% | 69%; 63% |
+| p99 at 40% of the peak | 98 ms | 76 ms |
+| the stall, with the wire over 100 ms late and the generator 1.2 to 1.4 s | over 13 s | **over 13 s** |
+
+**The aims of 80%, and of 5 s, are not met, and a third of the renewals fail,** which the model does not show. We guessed that the benchmark's stand-ins, which share a name, were taken for a flood.
+But with a client's own renewals counting for an eighth as much, 59% were prompt. A refusal also ends its stream, with the renewals behind it. Three times the peak was not measured.
+
 ## More that failed
 
 - **A budget that eases from 150 to 250 ms as an overload ends.** It changed nothing, or made 1.02 times the peak worse: 69% against 78%.
