@@ -77,7 +77,7 @@ But with a client's own renewals counting for an eighth as much, 59% were prompt
 
 Gone are the scaling by unread time, the count of held and of expected requests, the ration in an outage, the allowance for a cold store, the search for floods, and the flags that let a request past the limit.
 The batcher judges a request as it is submitted. etcd's API and HTTP ask the same question at a call's headers, which changes nothing unless the answer is no.
-The program is longer all the same: by 99 lines at first, of which 76 measure ages, and by about 35 more with the later changes.
+The program is longer all the same: by 99 lines at first, of which 76 measure ages, and by 48 more with the later changes.
 
 - **A call's age** in gRPC is an upper bound, from when the loop last found its socket empty. In HTTP it is the kernel's. A call that is decoded on a goroutine is judged by its age only at its headers, or a large one could never pass on a slow machine.
 - **The slow start of costly writes** (`window.go`) stays. It refuses nothing, and the rule cannot see what a write costs: beside cheap calls, the capacity stays high while a hundred costly writes all time out.
