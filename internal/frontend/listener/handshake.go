@@ -14,6 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/mtls"
 	"github.com/keelhaul/keelhaul/internal/config/rights"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 )
 
 // maxHandshakeBytes has room for a certificate with hundreds of prefixes.
@@ -46,7 +47,7 @@ func (l *Listener) shakeHands(s *socket) (_ *tls.Conn, isGRPC bool, err error) {
 		if s.address.Caller.Operator() {
 			l.doorman.noteOperator(source)
 		}
-	} else if h.begun {
+	} else if h.steps > 0 && !errors.Is(err, errGivenUp) {
 		l.turns.note(source, failed)
 	}
 	if h.refusal != nil && l.config.Refused != nil {
@@ -96,8 +97,9 @@ type handshake struct {
 	listener *Listener
 	closed   <-chan struct{}
 	expired  <-chan time.Time
-	// begun is whether it has ever had a turn.
-	inTurn, begun bool
+	inTurn   bool
+	// steps counts its turns.
+	steps int
 	// allowance is what may yet be read.
 	allowance int
 	// shown is the client's certificate, which yields a credential or a refusal. The client
@@ -117,12 +119,26 @@ func (h *handshake) read(s *socket, buffer []byte) (int, error) {
 	}
 	s.queued.Store(true)
 	defer s.queued.Store(false)
-	if !h.listener.turns.acquire(h.listener.sourceOf(s.RemoteAddr()), h.begun, h.closed, h.expired) {
+	l, queued := h.listener, time.Now()
+	if !l.turns.acquire(l.sourceOf(s.RemoteAddr()), 0 < h.steps && h.steps < usualSteps, h.closed, h.expired) {
 		return 0, errors.New("the handshake ended while it waited for a turn")
 	}
-	h.inTurn, h.begun = true, true
+	h.inTurn = true
+	h.steps++
+	if l.idleness.await(); time.Since(queued) > shortWait && s.Presence() == backend.Gone {
+		return 0, errGivenUp
+	}
 	return n, nil
 }
+
+const (
+	// A handshake that takes more than usualSteps is no longer hurried to its end.
+	usualSteps = 8
+	// A client that has hung up within shortWait has not tired of waiting, and may have left a refusal to report.
+	shortWait = 100 * time.Millisecond
+)
+
+var errGivenUp = errors.New("the client left while its handshake waited for a turn")
 
 func (h *handshake) yield() {
 	if h.inTurn {

@@ -11,7 +11,8 @@ import (
 // would otherwise wait behind a whole wave of handshakes at each of its steps.
 //
 // Source addresses are served round-robin, so a flood from one address delays a client at
-// another by one turn. Within an address, handshakes that have begun go first. New ones are
+// another by one turn. A handshake that has begun goes before the others of its address and, if there are
+// none, before other addresses: a wave must not take all its first steps before any last one. New ones of an address are
 // served newest first: when more arrive than can be served, some then finish at once, where
 // in order of arrival all would time out.
 //
@@ -55,7 +56,9 @@ func (t *turns) acquire(address netip.Prefix, begun bool, closed <-chan struct{}
 	if s == nil {
 		s = &source{address: address}
 		t.sources[address] = s
-		t.enlist(s)
+		if t.enlist(s); begun {
+			s.ring.MoveToFront(s.place)
+		}
 	}
 	granted, queue := make(chan struct{}), &s.fresh
 	if begun {

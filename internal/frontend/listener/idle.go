@@ -1,0 +1,68 @@
+package listener
+
+import (
+	"os"
+	"sync"
+	"time"
+)
+
+// idleness gives handshakes a lower priority than all other work of the process, for which Go has no word.
+//
+// The runtime looks for the network's events when a processor has nothing left to run, and otherwise only about every
+// 10 ms. So a goroutine that waits for a byte which it has written itself goes on at once if there is time to spare. If there
+// is none it goes on after that look, which keeps a small share for newcomers however busy the others are.
+//
+// Restored: each wait has a deadline, and a wrong time of the last one only causes another.
+type idleness struct {
+	mutex sync.Mutex
+	// The pipe is nil while it cannot be opened, and then nobody waits.
+	out, in *os.File
+	found   time.Time
+}
+
+const (
+	// idleQuantum is for how long handshakes may begin a step, once a processor has been found idle.
+	idleQuantum     = 2 * time.Millisecond
+	longestIdleWait = 100 * time.Millisecond
+)
+
+func (i *idleness) await() {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if time.Since(i.found).Abs() < idleQuantum {
+		return
+	}
+	if i.out == nil {
+		if i.out, i.in, _ = os.Pipe(); i.out == nil {
+			return
+		}
+	}
+	raw, err := i.out.SyscallConn()
+	if err == nil {
+		err = i.out.SetReadDeadline(time.Now().Add(longestIdleWait))
+	}
+	var token [1]byte
+	if written := false; err == nil {
+		err = raw.Read(func(uintptr) (done bool) {
+			if done, written = written, true; !done {
+				_, _ = i.in.Write(token[:]) // then the deadline ends the wait
+			}
+			return done
+		})
+	}
+	if err == nil {
+		_, err = i.out.Read(token[:])
+	}
+	if i.found = time.Now(); err != nil {
+		i.close()
+	}
+}
+
+// close needs the mutex, unless nobody waits.
+func (i *idleness) close() {
+	if i.out != nil {
+		i.out.Close()
+		i.in.Close()
+		i.out, i.in = nil, nil
+	}
+}
