@@ -12,24 +12,26 @@ import (
 // 10 ms. So a goroutine that waits for a byte which it has written itself goes on at once if there is time to spare. If there
 // is none it goes on after that look, which keeps a small share for newcomers however busy the others are.
 //
-// Restored: each wait has a deadline, and a wrong time of the last one only causes another.
+// Restored: each wait has a deadline, and a time that is too far off only causes another.
 type idleness struct {
 	mutex sync.Mutex
 	// The pipe is nil while it cannot be opened, and then nobody waits.
 	out, in *os.File
-	found   time.Time
+	// Handshakes may begin steps until then.
+	until time.Time
 }
 
 const (
-	// idleQuantum is for how long handshakes may begin a step, once a processor has been found idle.
-	idleQuantum     = 2 * time.Millisecond
-	longestIdleWait = 100 * time.Millisecond
+	// After a wait they have quantum, or 1/leastShare of the wait if that is more.
+	quantum, leastShare = 500 * time.Microsecond, 6
+	longestIdleWait     = 30 * time.Millisecond
 )
 
 func (i *idleness) await() {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	if time.Since(i.found).Abs() < idleQuantum {
+	began := time.Now()
+	if left := i.until.Sub(began); left > 0 && left <= longestIdleWait/leastShare {
 		return
 	}
 	if i.out == nil {
@@ -39,7 +41,7 @@ func (i *idleness) await() {
 	}
 	raw, err := i.out.SyscallConn()
 	if err == nil {
-		err = i.out.SetReadDeadline(time.Now().Add(longestIdleWait))
+		err = i.out.SetReadDeadline(began.Add(longestIdleWait))
 	}
 	var token [1]byte
 	if written := false; err == nil {
@@ -53,9 +55,10 @@ func (i *idleness) await() {
 	if err == nil {
 		_, err = i.out.Read(token[:])
 	}
-	if i.found = time.Now(); err != nil {
+	if err != nil {
 		i.close()
 	}
+	i.until = time.Now().Add(max(quantum, min(time.Since(began), longestIdleWait)/leastShare))
 }
 
 // close needs the mutex, unless nobody waits.
