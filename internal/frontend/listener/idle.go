@@ -11,6 +11,7 @@ import (
 // The runtime looks for the network's events when a processor has nothing left to run, and otherwise only about every
 // 10 ms. So a goroutine that waits for a byte which it has written itself goes on at once if there is time to spare. If there
 // is none it goes on after that look, which keeps a small share for newcomers however busy the others are.
+// On a small machine Go has more processors than there are cores, so the thread also gives way in the kernel.
 //
 // Restored: each wait has a deadline, and a time that is too far off only causes another.
 type idleness struct {
@@ -34,6 +35,7 @@ func (i *idleness) await() {
 	if left := i.until.Sub(began); left > 0 && left <= longestIdleWait/leastShare {
 		return
 	}
+	yieldCore()
 	if i.out == nil {
 		if i.out, i.in, _ = os.Pipe(); i.out == nil {
 			return
