@@ -7,6 +7,7 @@ import (
 )
 
 // idleness gives handshakes a lower priority than all other work of the process, for which Go has no word.
+// See journal/clients/handshakes-take-the-time-that-is-left.md.
 //
 // The runtime looks for the network's events when a processor has nothing left to run, and otherwise only about every
 // 10 ms. So a goroutine that waits for a byte which it has written itself goes on at once if there is time to spare. If there

@@ -89,5 +89,4 @@ func TestHandshakesGiveWayToOtherWorkButDoNotStarve(t *testing.T) {
 	if rivals.Wait(); pieces.Load() < 2*steps.Load() {
 		t.Error("the others did", pieces.Load(), "pieces of work beside", steps.Load(), "steps")
 	}
-	t.Log(pieces.Load())
 }
