@@ -59,8 +59,9 @@ type Config struct {
 // replica, and an idle Client runs no timers.
 type Client struct {
 	shortcuts
-	config Config
-	dials  *dials
+	config      Config
+	dials       *dials
+	tlsSessions tls.ClientSessionCache
 	// Whoever has sent to counting takes the census.
 	counting chan struct{}
 
@@ -106,6 +107,7 @@ func New(config Config) (*Client, error) {
 	if config.Dial != nil {
 		c.dials = newDials() // An address may mean anything to it.
 	}
+	c.tlsSessions = tls.NewLRUClientSessionCache(keptSessions)
 	c.shortcuts = shortcuts{c}
 	c.hedge.minDelay, c.hedge.waits.doubt = config.HedgeAfter, firstPatience
 	c.life, c.end = context.WithCancel(context.Background())

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 
@@ -219,7 +218,7 @@ func (c *Client) closeChannels(connection *connection) {
 func (c *Client) dialOptions(connection *connection) []grpc.DialOption {
 	security := insecure.NewCredentials()
 	if c.config.TLS != nil {
-		security = credentials.NewTLS(withoutHTTP1(c.config.TLS))
+		security = secureWith(withoutHTTP1(c.config.TLS), c.tlsSessions)
 	}
 	options := []grpc.DialOption{
 		grpc.WithTransportCredentials(observed{security, &connection.arrivals, &connection.departures, func() { c.metStranger(connection.replica) }}),

@@ -39,6 +39,7 @@ func LoadTLS(authorityFile, certificateFile, keyFile string) (*tls.Config, error
 	if _, err := config.GetClientCertificate(nil); err != nil {
 		return nil, err
 	}
+	config.ClientSessionCache = resumable{}
 	return config, nil
 }
 

@@ -61,13 +61,14 @@ func (l *Listener) configFor(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	s, config := hello.Conn.(*socket), l.tls.Clone()
 	mtls.RequireAnyCertificate(config)
 	config.ClientCAs = l.controller.Revocations().Issuers(l.tls.ClientCAs)
-	config.VerifyConnection = func(state tls.ConnectionState) error {
-		h := s.handshake
-		if len(state.PeerCertificates) > 0 {
-			h.shown = state.PeerCertificates[0]
-		}
-		h.credential, h.refusal = l.controller.Verify(state.PeerCertificates, l.tls.ClientCAs)
-		return h.refusal
+	config.VerifyConnection = func(state tls.ConnectionState) error { return s.handshake.verify(state) }
+	keyed := l.tls
+	if key, found := lastingTicketKey(config, hello); found {
+		keyed = config
+		keyed.SetSessionTicketKeys([][32]byte{key})
+	}
+	config.WrapSession = func(state tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
+		return s.handshake.ticket(keyed, state, session)
 	}
 	return config, nil
 }
@@ -107,6 +108,17 @@ type handshake struct {
 	shown      *x509.Certificate
 	credential *rights.Credential
 	refusal    error
+}
+
+// verify does its work once. A session that is resumed needs the verdict for its next ticket, before package tls asks for it.
+func (h *handshake) verify(state tls.ConnectionState) error {
+	if h.shown == nil {
+		if len(state.PeerCertificates) > 0 {
+			h.shown = state.PeerCertificates[0]
+		}
+		h.credential, h.refusal = h.listener.controller.Verify(state.PeerCertificates, h.listener.tls.ClientCAs)
+	}
+	return h.refusal
 }
 
 func (h *handshake) read(s *socket, buffer []byte) (int, error) {
