@@ -95,6 +95,11 @@ func (l *Listener) turnAway(s *socket) {
 	if l.config.Full != nil {
 		l.config.Full()
 	}
+	s.linger()
+}
+
+func (s *socket) linger() {
+	_ = s.SetDeadline(time.Now().Add(lingering))
 	_ = s.CloseWrite()
 	_, _ = io.CopyN(io.Discard, s.Conn, maxHandshakeBytes)
 }

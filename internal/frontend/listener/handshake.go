@@ -53,7 +53,11 @@ func (l *Listener) shakeHands(s *socket) (_ *tls.Conn, isGRPC bool, err error) {
 	if h.refusal != nil && l.config.Refused != nil {
 		l.config.Refused(s.RemoteAddr(), h.shown, h.refusal)
 	}
-	return secure, secure.ConnectionState().NegotiatedProtocol == "h2", err
+	state := secure.ConnectionState()
+	if err != nil && state.DidResume {
+		s.linger() // so that it reads its void ticket
+	}
+	return secure, state.NegotiatedProtocol == "h2", err
 }
 
 // configFor gives a handshake the authorities that are trusted at present. A session that is resumed is verified again.
