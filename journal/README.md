@@ -195,6 +195,7 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [A full port refuses the newcomer](clients/a-full-port-refuses-the-newcomer.md) | In a fleet, a client that is evicted comes back and evicts the next. |
 | [A connection is charged what it uses](clients/charge-a-connection-what-it-uses.md) | A replica was full with half of its room unused. |
 | [Handshakes take the time that is left](clients/handshakes-take-the-time-that-is-left.md) | A wave took half of a core from those who were connected, and spent it on clients that had left. |
+| [A port's tickets outlive a restart](clients/tickets-outlive-a-restart.md) | Two thirds of a handshake are arithmetic, and a key that all replicas shared would serve a thief. |
 
 ## Security
 
