@@ -101,14 +101,23 @@ func (in *inbox) order(env *environment, e *Entry) (bodies []Batch) {
 	return bodies
 }
 
-// unordered reports whether a batch is here that could go into the entry after a tip.
-func (in *inbox) unordered(tip *Entry) bool {
+// unordered reports whether a batch is here that calls for an entry after a tip. One that may wait does so
+// only once all present seats have sent one, or after companyTimeout. It holds up no other batch.
+func (in *inbox) unordered(env *environment, peers *peerTable, tip *Entry) bool {
+	var waiting Seats
 	for seat := range in {
-		if slices.ContainsFunc(in[seat], func(p pendingBatch) bool { return p.Follows(tip.LastSequence[seat]) && p.Epoch == tip.Epoch }) {
+		last := tip.LastSequence[seat]
+		if !slices.ContainsFunc(in[seat], func(p pendingBatch) bool { return p.Follows(last) && p.Epoch == tip.Epoch }) {
+			continue
+		}
+		if slices.ContainsFunc(in[seat], func(p pendingBatch) bool {
+			return !reached(last, p.Sequence) && (p.age >= companyTimeout || env.MayWait == nil || !env.MayWait(p.Data))
+		}) {
 			return true
 		}
+		waiting = waiting.With(Seat(seat))
 	}
-	return false
+	return waiting != 0 && peers.present(env)&^waiting == 0
 }
 
 // onCommitted forgets the batches that can no longer be ordered.

@@ -97,7 +97,7 @@ func (n *Node) View() View {
 	env, peers, log := &n.env, &n.peers, &n.log
 	tip, stored, present := log.tip(), peers.own(env).vote.Head, peers.present(env)
 	v := View{
-		Members: env.members(), Accepting: n.accepting(), Durable: stored == tip.Point(), Unordered: n.inbox.unordered(tip),
+		Members: env.members(), Accepting: n.accepting(), Durable: stored == tip.Point(), Unordered: n.inbox.unordered(env, peers, tip),
 		Tip: tip.Position, Stored: stored.Position, Committed: log.committed().Position, Reached: peers.reached(env),
 		Applied: n.applier.State, Confirmed: n.confirmer.confirmed.AppliedState, ConfirmedBy: n.confirmer.confirmed.Signatures,
 		Absent:  env.all() &^ present,

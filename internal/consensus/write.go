@@ -43,7 +43,7 @@ func (n *Node) propose(ticked bool) {
 	}
 	e := n.log.successor(env, &n.mark, &n.checkpoints)
 	var bodies []Batch
-	if n.leadership.roomForBatches(env, &n.applier, e) {
+	if n.leadership.roomForBatches(env, &n.applier, e) && n.inbox.unordered(env, &n.peers, tip) {
 		bodies = n.inbox.order(env, e)
 	}
 	n.leadership.markQueued(env, &n.peers, &n.applier, e)

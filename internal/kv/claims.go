@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
@@ -16,6 +17,8 @@ const (
 	claimInterval = 500 * time.Millisecond
 	// claimCredit is how much time a claim buys: until the next one, which may be half an interval slower.
 	claimCredit = claimInterval * 3 / 2
+	// claimLeeway is how much sooner or later than its interval a claim may be made, to go with those of the other replicas.
+	claimLeeway = 2 * protocol.TickInterval
 	// recentClaims is how many of its latest claims a replica waits for.
 	recentClaims = 8
 )
@@ -40,7 +43,7 @@ type claimant struct {
 // timeToCount brings the next claim nearer, and returns how much of a tick's time counts against the leases.
 func (c *claimant) timeToCount(elapsed time.Duration) time.Duration {
 	elapsed = max(elapsed, 0)
-	c.sinceClaim = min(max(c.sinceClaim, 0), claimInterval) + min(elapsed, claimInterval)
+	c.sinceClaim = min(max(c.sinceClaim, 0), claimInterval+claimLeeway) + min(elapsed, claimInterval)
 	c.counted = min(max(c.counted, 0), claimCredit)
 	elapsed = min(elapsed, claimCredit-c.counted)
 	c.counted += elapsed
@@ -55,10 +58,22 @@ func (c *claimant) onApplied(encoded []byte) {
 	}
 }
 
+// isDue moves each replica's claims to where the group's clock passes a multiple of claimInterval, so that one
+// entry takes them all. Whatever that clock says, it moves a claim by claimLeeway at most.
+func (c *claimant) isDue(clock time.Duration, known bool) bool {
+	switch {
+	case !known:
+		return c.sinceClaim >= claimInterval
+	case clock%claimInterval < claimInterval/2:
+		return c.sinceClaim >= claimInterval-claimLeeway
+	}
+	return c.sinceClaim >= claimInterval+claimLeeway
+}
+
 // claim returns nil unless one is due.
 func (w *leaseWatch) claim() (data []byte) {
 	t := w.host.Timers
-	if t.sinceClaim < claimInterval {
+	if !t.isDue(t.median(t.uptime(w.host.Clock))) {
 		return nil
 	}
 	if w.meta.leases <= 0 && w.debtUntil(w.meta.allRepaidAt) == 0 && !w.graces.awaitsForgotten() {

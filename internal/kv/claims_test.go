@@ -2,6 +2,8 @@ package kv
 
 import (
 	"math"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -113,4 +115,36 @@ func TestARestartOfAnIdleGroupMakesALeaseOnlyASecondLate(t *testing.T) {
 	g.run(age)
 	g.restart()
 	g.endsAfter(ttl-age, 2*claimInterval+2*tick)
+}
+
+func TestClaimsMoveByNoMoreThanTheLeewayWhateverTheClockSays(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var c claimant
+	for range 10_000 {
+		if c.timeToCount(tick); c.isDue(time.Duration(random.Uint64()), true) {
+			if (c.sinceClaim - claimInterval).Abs() > claimLeeway {
+				t.Fatalf("a claim comes %v after the last", c.sinceClaim)
+			}
+			c.sinceClaim = 0
+		} else if c.sinceClaim >= claimInterval+claimLeeway {
+			t.Fatalf("there is no claim after %v", c.sinceClaim)
+		}
+	}
+}
+
+func TestReplicasComeToClaimTogetherBesideAWrongClock(t *testing.T) {
+	g := newGroup(t, 5)
+	g.apply(batchOf(grant(8, 60)))
+	for seat, r := range g {
+		r.Timers.ticked, r.Timers.sinceClaim = time.Duration(seat)*1234*time.Millisecond, time.Duration(seat)*claimInterval/5
+	}
+	for step := range 10 * time.Second / tick {
+		g[0].Timers.ticked += time.Hour / 7
+		votes, claims := g.tick(), g.claim()
+		sound := slices.DeleteFunc(slices.Clone(claims), func(b Batch) bool { return b.Seat == 0 })
+		if step*tick > 5*time.Second && len(sound) != 0 && len(sound) != 4 {
+			t.Fatalf("after %v, %d claim by themselves", step*tick, len(sound))
+		}
+		g.apply(append(votes, claims...)...)
+	}
 }

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
@@ -11,8 +12,9 @@ const (
 	clockTolerance = 50
 	// lagSlack is for claims that are a little longer on their way than those before.
 	lagSlack = claimInterval / 2
-	// A seat that makes no claim for longestLag is away, and no lag counts for more.
-	longestLag = 4 * claimInterval
+	// A seat that makes no claim for awayIntervals is away, and no lag counts for more.
+	awayIntervals = 4
+	longestLag    = awayIntervals * claimInterval
 )
 
 // pace slows a replica's timers to the slowest clock that is present, but to no less than half of its own. Nobody can
@@ -41,9 +43,25 @@ func (p *pace) compare(seat int, theirs, ours time.Duration) {
 	there, here := theirs-s.theirs, ours-s.ours
 	s.theirs, s.ours, s.lag = theirs, ours, max(s.lag+here-there, -s.withheld)
 	s.lag -= min(max(s.lag, 0), there/clockTolerance)
-	if there < 0 || here > longestLag { // it has restarted, or was away
+	interval := min(max(there, claimInterval-claimLeeway), claimInterval)
+	if there < 0 || here > awayIntervals*interval { // it has restarted, or was away
 		s.lag, s.withheld = 0, 0
 	}
+}
+
+// median returns the median of the present seats' clocks, as their claims had them, plus the time since those were applied.
+// All replicas apply a claim at about the same time, so they agree on it without any clock being set.
+func (p *pace) median(ours time.Duration) (clock time.Duration, known bool) {
+	clocks := make([]time.Duration, 0, protocol.MaxSeats)
+	for _, s := range p.seats {
+		if since := ours - s.ours; s.theirs != 0 && since >= 0 && since <= longestLag {
+			clocks = append(clocks, s.theirs+since)
+		}
+	}
+	if slices.Sort(clocks); len(clocks) == 0 {
+		return 0, false
+	}
+	return clocks[len(clocks)/2], true
 }
 
 // slow returns what is left of a tick's time for the leases.

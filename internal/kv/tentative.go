@@ -36,5 +36,5 @@ func (t *Timers) ForgetAfter(serial int64) {
 		}
 	}
 	t.stopwatches = slices.DeleteFunc(t.stopwatches, func(s stopwatch) bool { return s.last > serial })
-	t.sinceClaim = claimInterval // the last claim may have been dropped with them
+	t.sinceClaim = claimInterval + claimLeeway // the last claim may have been dropped with them
 }

@@ -36,6 +36,12 @@ func (a Author) Append(data, request []byte) []byte {
 	return AppendBytes(binary.AppendUvarint(data, uint64(a)), request)
 }
 
+// IsClaim reports whether a batch's data is one request [ByClock], and nothing else.
+func IsClaim(data []byte) bool {
+	in := Reader{Rest: data}
+	return Author(in.Number()) == ByClock && len(in.Bytes()) > 0 && !in.More()
+}
+
 // AppendRequest adds a client's wrapped request to a batch's data.
 func AppendRequest(data, wrapped []byte) []byte { return ByClient.Append(data, wrapped) }
 
