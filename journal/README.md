@@ -114,6 +114,7 @@ below](#terms) at hand. Then, for the main ideas in half an hour:
 | [A lease ends by a majority's vote, and a session refuses what it has forgotten](storage/leases-end-by-majority-vote.md) | No single clock can end a lease, and no late retry is applied twice. |
 | [The ages of leases are replicated, in cohorts, so that they survive a restart](storage/replicate-the-ages-of-leases.md) | "At least this long has passed" stays true for ever, so ages can be replicated without a clock. |
 | [Leases' time stands still while many holders are overdue at once](storage/time-stands-still-while-many-holders-are-missing.md) | One piece of evidence covers every way of not being heard. The last to return needs a rule of its own. |
+| [All replicas claim on one beat, and one entry takes their claims](storage/one-entry-takes-all-claims.md) | The log itself gives a common clock, which the clocks of the day do not. |
 | [A lease's time is bought by the replica's own claims](storage/a-replicas-own-claims-buy-a-leases-time.md) | A claim goes the way of a renewal, so it tells service from an outage. |
 | [Where a history's bytes cannot tell, take the safe reading](storage/a-history-with-a-hole-gets-the-safe-reading.md) | A needless warning is cheaper than three clever names. |
 | [Limits that decide a request's outcome live in the replicated state](storage/limits-live-in-the-replicated-state.md) | A quota read from a file made a replay differ. |

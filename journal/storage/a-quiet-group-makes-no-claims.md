@@ -2,7 +2,7 @@
 
 2027-01-08
 
-*Since then.* The claims are back, since [a restart made leases late](../bugs/a-restart-of-an-idle-group-made-a-lease-late.md). The seal still waits.
+*Since then.* The claims are back, since [a restart made leases late](../bugs/a-restart-of-an-idle-group-made-a-lease-late.md). The seal still waits, and [one entry takes all claims](one-entry-takes-all-claims.md).
 
 **Problem.** While any lease existed, each replica [claimed the leases' ages](a-replicas-own-claims-buy-a-leases-time.md) twice a second. Each claim is an entry, and each entry and then its seal was a write of 12 KiB on
 every replica. That was over 30 GB a day in an idle group, on cheap flash. The aim was 0.5.

@@ -34,7 +34,7 @@ Votes that have been cast are repeated during a spell. Otherwise a large lease t
 
 ## Numbers
 
-Three state machines in simulated time, with leases of 30 s that are renewed every 10 s. The controllers came back at even rates. No real fleet was run.
+Three state machines in simulated time, with leases of 30 s that are renewed every 10 s. The controllers came back at even rates. No real fleet of this size was run.
 
 | controllers | out of touch | last back | time stops after | away past their TTL | lost |
 | --- | --- | --- | --- | --- | --- |
@@ -42,6 +42,8 @@ Three state machines in simulated time, with leases of 30 s that are renewed eve
 | 200,000 | a twelfth | 60 s | 10.0 s | 9,862 | 0 |
 
 Such a lease outlasts 80 s of silence. After a power cut it outlasts 90, since a new epoch gives it its whole TTL. In the simulator's story the last is back 85 s after the cut.
+
+On three real replicas, 600 controllers were frozen for 72 s. Time stood still from between 5 and 10 s until between 66 and 72 s, and all kept their leases.
 
 Counting names in every pass took 130 µs a tick at 200,000 leases, mostly in cache misses on the bitmaps. So they are now filled only after a pass that found 100 leases overdue.
 That left 58 µs, of 280 for the whole tick, and stops time half a second later than the table says, at most.

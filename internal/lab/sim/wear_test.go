@@ -78,3 +78,15 @@ func TestWriteDoesNotWaitWithAClaim(t *testing.T) {
 		}
 	})
 }
+
+func TestLoneClaimWaitsOnlyAFewTicks(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		cast := g.Cast()
+		g.Run(time.Second)
+		ordered, claim := cast[0].view().Ordered, kvapi.ByClock.Append(nil, []byte{1})
+		cast[1].deliver(replica.Consensus, protocol.Submit{Ticket: protocol.Nonce(g.random.Uint64() | 1), Data: claim})
+		isOrdered := func() bool { return cast[0].view().Ordered > ordered }
+		g.Demand(!g.RunUntil(protocol.TickInterval, isOrdered), "it did not wait")
+		g.Demand(g.RunUntil(4*protocol.TickInterval, isOrdered), "it still waits")
+	})
+}
