@@ -33,7 +33,7 @@ The mean of nine real replicas with one lease of an hour, on two cores of a busy
 | after | 2.2; 2.0 | 5.0%; 5.4% |
 | with no lease | 0 | 4.6%; 4.6% |
 
-DEVICE
+At 12 KiB for each entry, two a second come to 2.1 GB a day. That is arithmetic: the device itself was not measured, and its file system adds to it.
 
 ## What it costs
 
