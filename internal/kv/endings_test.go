@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
@@ -279,4 +280,71 @@ func TestASalvageDoesNotTakeAnUnsweptKeyForALiveOne(t *testing.T) {
 	*r.tx.given = Limits{}
 	r.replaysTruly("1/0009000", put("1/0009000", ""))
 	r.replaysTruly("1/0009000", &pb.TxnRequest{Compare: []*pb.Compare{{Key: text("1/0009000")}}, Success: ops(put("other", ""))})
+}
+
+// Only a claim says that the log is of format 7, and a repair forgets that. A new group has yet to hear one.
+func TestKnownBugTheTrailTakesALargeRevocationBeforeTheFirstClaimForAnExpiry(t *testing.T) {
+	for name, prepare := range map[string]func(*testing.T) rig{
+		"after a repair": func(t *testing.T) rig {
+			r := withLargeLease(t)
+			r.tx.store.Delete(EpochKey())
+			r.Reset(Reset{Epoch: 2, Index: 1 << 20, Horizon: horizon})
+			return r
+		},
+		"after a restore into a new group": func(t *testing.T) rig {
+			pages, summary := withLargeLease(t).backUp(func() {})
+			r := newRig(t, Limits{})
+			r.must(begin(1, summary))
+			for _, page := range pages {
+				r.must(load(1, page))
+			}
+			r.newEpoch()
+			*r.tx.given = Limits{Work: 100_000, ShareWork: 80_000}
+			return r
+		},
+	} {
+		t.Run(name, func(t *testing.T) { knownbug.Shows(t, prepare(t).revokeBeforeAClaim()) })
+	}
+}
+
+func TestTheTrailNamesWhoeverRevokesALargeLeaseJustAfterAnEpoch(t *testing.T) {
+	for name, interrupt := range map[string]func(rig){
+		"a roll call": func(r rig) { r.Reset(Reset{Epoch: 2, Horizon: horizon, RollCall: true}) },
+		"a reset":     func(r rig) { r.newEpoch() },
+		"a restore": func(r rig) {
+			given := *r.tx.given
+			*r.tx.given = Limits{}
+			pages, summary := r.backUp(func() {})
+			r.must(begin(1, summary))
+			for _, page := range pages {
+				r.must(load(1, page))
+			}
+			r.newEpoch()
+			*r.tx.given = given
+		},
+	} {
+		r := withLargeLease(t)
+		interrupt(r)
+		if err := r.revokeBeforeAClaim(); err != nil {
+			t.Errorf("after %s, %v", name, err)
+		}
+	}
+}
+
+// revokeBeforeAClaim revokes the large lease, and returns what is wrong with the trail of its last key.
+func (r rig) revokeBeforeAClaim() error {
+	r.by("root", 10, enable("1/0009999"))
+	r.by("ann", 20, &pb.LeaseRevokeRequest{Id: 1})
+	r.Time = func() *pb.AuditLabel { return &pb.AuditLabel{Millis: 30} }
+	for range 1000 {
+		r.sweepOnce()
+	}
+	records := r.trail(auditOf("1/0009999", "", 11, 0))
+	if len(records) != 1 {
+		r.t.Fatal(records)
+	}
+	if records[0].Kind != pb.AuditKind_AUDIT_KIND_REVOKE || string(records[0].Label.Name) != "ann" {
+		return fmt.Errorf("ann revoked the lease, and the trail says %v", records[0])
+	}
+	return nil
 }

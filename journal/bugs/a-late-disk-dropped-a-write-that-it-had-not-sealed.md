@@ -12,3 +12,5 @@ We first thought that every unsealed tail would have to be set aside, and that e
 
 **Test.** `TestADiskThatARollCallDidNotSeeSetsAsideAWriteThatItHadNotSealed`, mutant `z7`, and `TestABlackoutSetsNoTailAsideThatItsRollCallSaw`. The test on real mounts no longer waits for the seal.
 The new rule also guards the stories of mutants `ga` and `wi`, so their patches take it out too.
+
+**Cost.** A roll call passes over a head whose log is damaged, so that tail is set aside though it was seen: `TestKnownBugADamagedTailIsSetAsideAfterAHarmlessBlackout`.

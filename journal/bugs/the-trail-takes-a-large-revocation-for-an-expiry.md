@@ -16,3 +16,4 @@ would throw away a whole slice. That could put a limited client so far into debt
 
 **Cost.** Format 7. Its first claim sets a flag in the state, as in format 5, so earlier logs replay as they did. An ending that begins before that claim is recorded
 in the old way. Claims come twice a second while there are leases, so that takes a revocation in about the first half second after an upgrade.
+The same holds after a repair, which clears the flag, and in a new group, which claims nothing until it has a lease: `TestKnownBugTheTrailTakesALargeRevocationBeforeTheFirstClaimForAnExpiry`.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -66,5 +67,26 @@ func TestTicketsThatComeBackHideNoLoss(t *testing.T) {
 		for _, n := range g.nodes {
 			n.config.FirstStart = nil
 		}
+	})
+}
+
+// The clocks are right. But a first epoch waits for no new second, so only the draw orders two that share one.
+func TestKnownBugAFirstEpochThatIsDrawnTwiceInOneSecondCanFall(t *testing.T) {
+	tell(t, Options{Replicas: 1}, func(g *stage) {
+		g.AllowUntracedLoss()
+		n, epochs := g.nodes[0], []uint64{g.first}
+		for range 40 {
+			g.checker.judgeFrom, g.clients = never, clients{}
+			n.cutPower()
+			g.LoseLandmarks(n)
+			n.restore(emptyDisks())
+			n.format()
+			n.config.FirstStart = func() bool { return true }
+			n.start()
+			g.ConvergesWithin(bound)
+			epochs = append(epochs, g.Put("feeder/7").stamp.epoch)
+		}
+		n.config.FirstStart = nil
+		g.Should(slices.IsSorted(epochs), "the epochs are %v", epochs)
 	})
 }

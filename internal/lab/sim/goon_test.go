@@ -116,6 +116,9 @@ func TestTheDeadSetAsideAWriteWhoseSealTheyNeverStored(t *testing.T) {
 		g.Revive()
 		g.Lost(g.Epochs()[0], put)
 		g.Exports([]*node{dead}, put)
+		// Its longer log alone would have it set aside, so that does not show the lineage.
+		head := g.Mark(dead).Head
+		g.Demand(head.Lineage.Epoch == head.Epoch, "the order began no lineage: %+v", head.Lineage)
 	})
 }
 

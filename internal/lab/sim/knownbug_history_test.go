@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
 // Each may be the last copy of its writes, so none is deleted to keep the bound of three times the state.
@@ -83,5 +85,39 @@ func TestKnownBugAWriteThatWasGivenUpComesBackIfNoLandmarkSaysSo(t *testing.T) {
 		g.Heal()
 		g.ConvergesWithin(bound)
 		g.Should(!g.Has(put), "it was given up, and is back: %v", put)
+	})
+}
+
+// The bytes are those of a reset that never answered, and whose landmark only a minority kept.
+func TestKnownBugAWriteThatWasGivenUpComesBackIfAMajoritysLandmarksGoBack(t *testing.T) {
+	tell(t, Options{Replicas: 5}, func(g *stage) {
+		g.Put("kept")
+		g.Run(time.Second)
+		majority := g.Cast()[:3]
+		var landmarks []*disk.Memory
+		for _, n := range majority {
+			landmarks = append(landmarks, n.keys.Clone())
+		}
+		_, lost, _, goBack := g.GiveUpTheLastWrite()
+		g.Rises(func() {
+			for i, n := range majority {
+				n.keys.Restore(landmarks[i])
+			}
+			g.Heal()
+			goBack()
+		})
+		g.Should(!g.Has(lost), "it was given up, and is back: %v", lost)
+	})
+}
+
+// The holders have the same bytes as if the landmark's reset had come after their write, and had given it up.
+func TestKnownBugAStaleLandmarkDecidesIfNoMajorityOverrulesIt(t *testing.T) {
+	tell(t, Options{Replicas: 5}, func(g *stage) {
+		confirmed, stale := g.AbandonAnEpoch(3)
+		holders := g.nodes[3:]
+		g.Rises(func() { g.WipeMachines(g.nodes[1:3]...); reboot(holders...); stale.start() })
+		g.Should(g.Has(confirmed), "two sound replicas held %v, which is only set aside", confirmed)
+		g.Run(time.Second)
+		g.Exports(holders, confirmed)
 	})
 }

@@ -125,7 +125,7 @@ func (g *stage) GiveUpTheLastWrite() (kept, lost *operation, holder *node, goBac
 	kept, cast := g.Put("kept"), g.Cast()
 	g.Run(time.Second)
 	g.CutOff(cast[3])
-	lost = g.Put("feeder/7")
+	lost = g.Put("given up")
 	g.Run(time.Second)
 	goBack = g.OldDisks()
 	g.AllowUntracedLoss()

@@ -196,3 +196,46 @@ func TestABlackoutSetsNoTailAsideThatItsRollCallSaw(t *testing.T) {
 		g.SetNothingAside(g.nodes...)
 	})
 }
+
+// LeaveATail cuts the leader off, and has it store writes that no other log has.
+func (g *stage) LeaveATail() (leader *node, first *operation) {
+	g.Fill()
+	leader = g.Cast()[0]
+	g.CutOff(leader)
+	first = g.put(leader, "tail")
+	for range 5 {
+		g.Run(10 * time.Millisecond)
+		g.put(leader, "tail")
+	}
+	g.Run(10 * time.Millisecond)
+	return leader, first
+}
+
+func TestAReplicaThatAShortRollCallLeftOutSetsNoTailAside(t *testing.T) {
+	variants(t, nine, map[string]bool{"soon": false, "the log is trimmed": true}, func(g *stage, trimmed bool) {
+		late, _ := g.LeaveATail()
+		g.WarnedBlackout(late)
+		if g.ComesBackUnaided(); trimmed {
+			g.Churn()
+		}
+		g.Heal()
+		late.start()
+		g.ConvergesWithin(bound)
+		g.SetNothingAside(g.nodes...)
+	})
+}
+
+// The roll call passes over a log that cannot be had. Its holder then cannot tell that it was seen.
+func TestKnownBugADamagedTailIsSetAsideAfterAHarmlessBlackout(t *testing.T) {
+	tell(t, Options{Replicas: 5}, func(g *stage) {
+		holder, put := g.LeaveATail()
+		g.Blackout()
+		g.Demand(holder.deface(put), "%v has not stored %v", holder, put)
+		g.checker.hurt = seatsOf(holder)
+		g.Start(g.nodes...)
+		g.Run(time.Second)
+		g.ConvergesWithin(bound)
+		g.CalledTheRoll(1)
+		g.Should(len(g.Histories(holder)) == 0, "%v has set aside writes that nobody confirmed", holder)
+	})
+}

@@ -309,6 +309,9 @@ func TestReplicaThatAShortRollCallLeftOutSetsAForgottenEpochAside(t *testing.T) 
 		g.CalledTheRoll(missed)
 		g.Lost(record, put)
 		g.Exports([]*node{late}, put)
+		// Its later log alone would have it set aside, so that does not show the lineage.
+		head := g.Mark(late).Head
+		g.Demand(head.Lineage.Short == head.Epoch, "the short roll call is not in the lineage: %+v", head.Lineage)
 	})
 }
 

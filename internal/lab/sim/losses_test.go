@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -52,5 +53,30 @@ func TestAReplicaThatHealsInANewEpochOwesNothingOfTheOld(t *testing.T) {
 		}
 		g.ConvergesWithin(bound)
 		g.Lost(g.ResetOnce(), lost)
+	})
+}
+
+// The checker is told of a reset to nothing, whose seal only a landmark shows, and then of the next reset.
+func TestALandmarkExcusesNoNeedlessLoss(t *testing.T) {
+	variants(t, Options{Replicas: 3}, map[string]bool{"the holders are sound": true, "all are damaged": false}, func(g *stage, sound bool) {
+		g.Put("feeder/7")
+		g.Run(time.Second)
+		r, n := &g.checker, g.leader()
+		before := r.lossCheck
+		r.enabled, r.strict, r.acknowledged, r.unsealed = true, false, maps.Clone(r.acknowledged), map[uint64]openedReset{}
+		if !sound {
+			r.hurt = seatsOf(g.nodes...)
+		}
+		reset := protocol.Entry{Position: 1, Epoch: g.first + 1}
+		r.onReset(n, &reset)
+		e, seal := g.Mark(n).Head, g.Mark(n).Seal
+		r.unsealed[seal.Epoch] = r.unsealed[reset.Epoch] // only the present epoch has a seal that is sound
+		r.watchLosses(n, protocol.Keep{Landmark: new(protocol.Landmark).Next(&e, &seal)})
+		g.Demand(r.unsealed[seal.Epoch].landmarked, "the checker has not seen the landmark")
+		reset.Epoch++
+		r.onReset(n, &reset)
+		verdict := g.failure
+		g.failure, r.lossCheck, r.hurt, r.strict = nil, before, 0, true
+		g.Demand(sound == (verdict != nil && strings.HasPrefix(verdict.Error(), "a needless loss")), "the verdict is %v", verdict)
 	})
 }
