@@ -34,8 +34,10 @@ func (b *Broker) poll() {
 		_ = b.barrier(b.life, backend.Urgent{Backend: b.backend}, b.mutex.Lock, func(*standing) {
 			now := time.Now()
 			for _, s := range due {
-				if s.reportAt = now.Add(progressInterval); s.beats {
-					s.reportAt = now.Add(beatInterval)
+				if s.beats {
+					s.reportFrom(now.Add(beatInterval))
+				} else {
+					s.reportFrom(now.Add(progressInterval))
 				}
 				s.reportDue = true
 				s.signal()
@@ -56,17 +58,20 @@ func (b *Broker) survey(now time.Time) (silent bool, due []*Stream) {
 		b.feedBytes.Store(0)
 	}
 	b.queued, b.unswept = 0, max(b.unswept, 0)
-	for s := range b.streams {
+	b.rota.turn(now, func(s *Stream) {
+		_, listed := b.streams[s]
+		s.require(listed)
+		s.audit()
+		s.stir()
+	})
+	for _, s := range b.restless {
 		s.queued, s.bulk = 0, max(s.bulk, 0)
 		for w := range s.filled {
 			s.queued += len(w.queue)
 		}
 		b.queued += s.queued
 		s.rouse()
-		if s.unaudited++; s.unaudited >= auditPolls {
-			s.audit()
-		}
-		if wait := s.reportAt.Sub(now); s.reporting > 0 && (wait <= 0 || wait > 2*progressInterval) {
+		if s.reportIsDue(now) {
 			due = append(due, s)
 		}
 	}

@@ -91,8 +91,13 @@ type Broker struct {
 	fed      bool          // whether the feed delivered changes since the last poll
 	watchers *registry
 	streams  map[*Stream]struct{}
+	rota     rota
+	restless roster[Stream]
 	shares   map[client]*share
-	kept     keptPages
+	// debtors has the shares with a debt, and uncounted is the polls since the last census.
+	debtors   roster[share]
+	uncounted uint
+	kept      keptPages
 	// queued counts the events in all streams' queues, and unswept the bytes of feed published
 	// since the last sweep.
 	queued, unswept int
@@ -106,7 +111,7 @@ func newBroker(source backend.Backend, decode func([]byte) (kvapi.Changes, error
 	b.reader = reader{goroutine: catchingUp, wake: make(chan struct{}, 1)}
 	b.largeReader = reader{goroutine: readingLarge, wake: make(chan struct{}, 1)}
 	b.readingGaps, b.newEpoch = make(chan struct{}, 1), make(chan struct{}, 1)
-	b.watchers, b.shares = new(registry), map[client]*share{}
+	b.watchers, b.shares, b.rota.origin = new(registry), map[client]*share{}, time.Now()
 	for i := range b.lobbies {
 		b.lobbies[i] = make(lobby, placesAtMutex)
 	}
@@ -164,6 +169,7 @@ func (b *Broker) monitor() {
 		b.mutex.Lock()
 		b.kept.age()
 		b.renewShares()
+		b.settle(time.Now())
 		b.shedIfLagging()
 		b.mutex.Unlock()
 	}

@@ -118,7 +118,7 @@ func (b *Broker) plan(h *reader) *reading {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	var waiting []*watcher
-	for s := range b.streams {
+	for _, s := range b.restless {
 		if len(s.behind) > 0 && s.mayReadHistory() {
 			for w := range s.behind {
 				if w.verify(); len(w.pages) < pagesAhead && w.unread() < w.live && w.awaitsLarge() == (h.goroutine == readingLarge) {

@@ -37,10 +37,12 @@ const (
 // A share belongs to one certificate's name or, in plain text, one host. The broker's mutex guards it.
 //
 // Invariant: streams and watchBytes are sums over the client's streams, and no debt is negative.
-// Restored: each poll adds the sums up afresh, and clamps the debts before it pays some off.
+// Restored: a census adds the sums up afresh every 5 s, and at the next poll if a restless stream's are impossible.
+// Each poll clamps the debts before it pays some off.
 type share struct {
 	streams, watchBytes int
 	debt, historyDebt   int
+	place               uint // among the debtors
 }
 
 // client names a share. A name can have certificates of both kinds.
@@ -72,6 +74,7 @@ func (s *Stream) join() {
 func (s *Stream) charge(work int) {
 	s.debt += work
 	s.share.debt += work
+	s.stir()
 }
 
 // chargeSending is for an event that the stream will send.
@@ -88,7 +91,9 @@ func (b *Broker) chargeHistory(watchers []*watcher, work int) {
 		payers[w.stream.client] = true
 	}
 	for payer := range payers {
-		b.shareOf(payer).historyDebt += work / len(payers)
+		share := b.shareOf(payer)
+		share.historyDebt += work / len(payers)
+		b.debtors.add(share, &share.place)
 	}
 }
 
@@ -106,19 +111,23 @@ func (s *Stream) budget() int { return workPerPoll/max(s.share.streams, 1) + 1 }
 // renewShares is called once a poll. It grants each client its next budget, and restarts the
 // streams that were waiting for that.
 func (b *Broker) renewShares() {
-	for client, share := range b.shares {
-		// The debt outlives the streams, or closing them would cancel it.
-		share.historyDebt = max(min(share.historyDebt, maxHistoryDebt), historyWorkPerPoll) - historyWorkPerPoll
-		if share.debt = repay(share.debt, workPerPoll); share.debt+share.historyDebt == 0 && share.streams <= 0 {
-			delete(b.shares, client)
+	b.uncounted++
+	for _, s := range b.restless {
+		if b.debtors.add(s.share, &s.share.place); !s.closed && !s.mayHave(s.share) {
+			b.uncounted = rotaSlots
 		}
-		share.streams, share.watchBytes = 0, 0
 	}
-	for s := range b.streams {
-		s.join()
-		s.share.watchBytes += s.watchBytes
+	if b.uncounted >= rotaSlots {
+		b.census()
 	}
-	for s := range b.streams {
+	b.debtors.keep(func(share *share) *uint {
+		share.historyDebt = max(min(share.historyDebt, maxHistoryDebt), historyWorkPerPoll) - historyWorkPerPoll
+		if share.debt = repay(share.debt, workPerPoll); share.debt+share.historyDebt == 0 {
+			return nil
+		}
+		return &share.place
+	})
+	for _, s := range b.restless {
 		if s.debt = min(repay(s.debt, s.budget()), s.share.debt); s.throttled() {
 			continue
 		}
@@ -135,6 +144,31 @@ func (b *Broker) renewShares() {
 				w.resume()
 			}
 		}
+	}
+}
+
+// mayHave reports whether a share's sums are possible for one that includes the stream.
+func (s *Stream) mayHave(share *share) bool {
+	return share.streams >= 1 && share.streams <= len(s.broker.streams) && share.watchBytes >= s.watchBytes && share.watchBytes <= s.client.maxWatchBytes()
+}
+
+// census is the one visit of all streams and shares. It makes anew whatever is derived from the set of streams.
+func (b *Broker) census() {
+	b.uncounted = 0
+	for client, share := range b.shares {
+		// The debt outlives the streams, or closing them would cancel it.
+		if share.debt != 0 || share.historyDebt != 0 {
+			b.debtors.add(share, &share.place)
+		} else if share.streams <= 0 {
+			delete(b.shares, client)
+		}
+		share.streams, share.watchBytes = 0, 0
+	}
+	for s := range b.streams {
+		s.join()
+		s.share.watchBytes += s.watchBytes
+		s.closed = false
+		b.rota.add(s)
 	}
 }
 

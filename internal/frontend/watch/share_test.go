@@ -104,7 +104,7 @@ func TestDamagedShareHeals(t *testing.T) {
 		tell(t, func(s *fixture) {
 			s.watch(Spec{Key: keyA})
 			s.broker.mutex.Lock()
-			*s.stream.share, s.stream.debt = share{wrong, wrong, wrong, wrong}, wrong
+			*s.stream.share, s.stream.debt = share{wrong, wrong, wrong, wrong, uint(wrong)}, wrong
 			clear(s.broker.shares)
 			s.broker.mutex.Unlock()
 			revision := s.put(nil, "a")

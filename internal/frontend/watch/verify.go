@@ -13,8 +13,6 @@ import (
 // check is ended, and its client resumes from the last event that it received.
 
 const (
-	// auditPolls is how often a stream is audited, so that damage cannot leave it silent.
-	auditPolls = 50
 	// wakePolls is far longer than a goroutine waits for a processor while the broker's own gets one.
 	wakePolls = 100
 	// summedKeyBytes bounds the cost of the checks that a search makes on its way. A watcher's own
@@ -114,7 +112,7 @@ func (w *watcher) audit() {
 // audit checks every watcher of the stream, and that none is missing.
 func (s *Stream) audit() {
 	size := 0
-	s.unaudited, s.reporting = 0, 0
+	s.reporting = 0
 	for _, w := range s.watchers {
 		w.audit()
 		s.require(s.broker.marked(w.start, w.end))

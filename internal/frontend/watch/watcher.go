@@ -141,8 +141,7 @@ func (w *watcher) spill(live int64) {
 // oweHistory has the revisions from next up to live read for the watcher.
 func (w *watcher) oweHistory(next, live int64) {
 	if w.owe(next, live); w.behind() {
-		w.stream.behind[w] = struct{}{}
-		w.stream.broker.wantHistory()
+		w.fallBehind()
 	}
 }
 
@@ -169,9 +168,14 @@ func (w *watcher) register() {
 	s.broker.watchers.add(w)
 	s.broker.listening.Store(true)
 	if w.behind() {
-		s.behind[w] = struct{}{}
-		s.broker.wantHistory()
+		w.fallBehind()
 	}
+}
+
+func (w *watcher) fallBehind() {
+	w.stream.behind[w] = struct{}{}
+	w.stream.stir()
+	w.stream.broker.wantHistory()
 }
 
 func (w *watcher) retire() {
