@@ -16,7 +16,7 @@ import (
 
 // Handlers implements [rpc.Quick], for the calls that controllers make all day.
 func (s *Service) Handlers() map[string]func(*rpc.Call) rpc.Handler {
-	handlers := map[string]func(*rpc.Call) rpc.Handler{pb.Lease_LeaseKeepAlive_FullMethodName: s.openKeepAlive}
+	handlers := map[string]func(*rpc.Call) rpc.Handler{pb.Lease_LeaseKeepAlive_FullMethodName: s.openKeepAlive, pb.Watch_Watch_FullMethodName: s.openWatch}
 	for name, method := range quickMethods {
 		handlers[name] = func(call *rpc.Call) rpc.Handler { return &quickCall{service: s, call: call, method: method} }
 	}

@@ -94,22 +94,25 @@ func sortEvents(responses []watch.Response) {
 func receiveWatchRequests(stream watchStream, watches *watch.Stream) error {
 	for {
 		request, err := stream.Recv()
-		switch r := request.GetRequestUnion().(type) {
-		case *pb.WatchRequest_CreateRequest:
-			err = watches.CreateFrom(func() watch.Spec { return watchSpec(r.CreateRequest) })
-		case *pb.WatchRequest_CancelRequest:
-			err = watches.Cancel(r.CancelRequest.WatchId)
-		case *pb.WatchRequest_ProgressRequest:
-			err = watches.RequestProgress()
-		default:
-			if err == nil {
-				err = watches.Pass()
-			}
+		if err == nil {
+			err = serveWatchRequest(request, watches)
 		}
 		if err != nil {
 			return err
 		}
 	}
+}
+
+func serveWatchRequest(request *pb.WatchRequest, watches *watch.Stream) error {
+	switch r := request.GetRequestUnion().(type) {
+	case *pb.WatchRequest_CreateRequest:
+		return watches.CreateFrom(func() watch.Spec { return watchSpec(r.CreateRequest) })
+	case *pb.WatchRequest_CancelRequest:
+		return watches.Cancel(r.CancelRequest.WatchId)
+	case *pb.WatchRequest_ProgressRequest:
+		return watches.RequestProgress()
+	}
+	return watches.Pass()
 }
 
 func watchSpec(r *pb.WatchCreateRequest) watch.Spec {
@@ -132,25 +135,11 @@ func watchSpec(r *pb.WatchCreateRequest) watch.Spec {
 
 func (s *Service) sendWatchResponse(stream watchStream, r *watch.Response, header watchHeader) error {
 	for first := 0; ; {
-		end := len(r.Events)
-		if r.Fragment {
-			end = first + fitting(r.Events[first:])
-		}
-		if err := r.Verify(first, end); err != nil {
+		end, err := fragmentOf(r, first)
+		if err != nil {
 			return err
 		}
-		around := func(events []*mvccpb.Event) *pb.WatchResponse {
-			return &pb.WatchResponse{
-				Header:          s.headerAt(header.epoch, header.revision),
-				WatchId:         r.ID,
-				Created:         r.Kind == watch.Created || r.Kind == watch.Rejected,
-				Canceled:        r.Kind == watch.Cancelled || r.Kind == watch.Rejected || r.Kind == watch.Compacted,
-				CompactRevision: r.CompactRevision,
-				CancelReason:    cancelReason(r.Reason),
-				Fragment:        end < len(r.Events),
-				Events:          events,
-			}
-		}
+		around := func(events []*mvccpb.Event) *pb.WatchResponse { return s.watchResponse(r, header, events, end) }
 		// As in shown, but with no second copy of the events, since a revision may have very many.
 		response := around(each(r.Events[first:end], event))
 		access.CustodyOf(stream.Context()).Keep(access.Reply, func() bool {
@@ -162,6 +151,34 @@ func (s *Service) sendWatchResponse(stream watchStream, r *watch.Response, heade
 		}
 		first = end
 	}
+}
+
+// watchResponse has a response's events up to end.
+func (s *Service) watchResponse(r *watch.Response, header watchHeader, events []*mvccpb.Event, end int) *pb.WatchResponse {
+	return &pb.WatchResponse{
+		Header:          s.headerAt(header.epoch, header.revision),
+		WatchId:         r.ID,
+		Created:         saysCreated(r),
+		Canceled:        saysCanceled(r),
+		CompactRevision: r.CompactRevision,
+		CancelReason:    cancelReason(r.Reason),
+		Fragment:        end < len(r.Events),
+		Events:          events,
+	}
+}
+
+func saysCreated(r *watch.Response) bool { return r.Kind == watch.Created || r.Kind == watch.Rejected }
+
+func saysCanceled(r *watch.Response) bool {
+	return r.Kind == watch.Cancelled || r.Kind == watch.Rejected || r.Kind == watch.Compacted
+}
+
+// fragmentOf returns where the message ends that begins with an event, and checks what goes into it.
+func fragmentOf(r *watch.Response, first int) (end int, _ error) {
+	if end = len(r.Events); r.Fragment {
+		end = first + fitting(r.Events[first:])
+	}
+	return end, r.Verify(first, end)
 }
 
 // fitting returns how many events go into one fragment.

@@ -206,7 +206,7 @@ func (r *routine) receive(request any) error {
 	case refused:
 		r.call.Wake()
 	}
-	if err := r.decode(*m, request); err != nil || r.needsRequest || r.call.method.stream.ClientStreams {
+	if err := r.call.decode(r.ctx, *m, request); err != nil || r.needsRequest || r.call.method.stream.ClientStreams {
 		return err
 	}
 	r.MayLast(r.ctx) // it is the only request of a stream
@@ -217,8 +217,8 @@ func (r *routine) receive(request any) error {
 const screenedBytes = 1 << 10
 
 // decode makes the message's checksum overlap with the call's custody. Keelhaul's own messages need none.
-func (r *routine) decode(m Message, request any) (err error) {
-	api := r.call.method.api
+func (c *Call) decode(ctx context.Context, m Message, request any) (err error) {
+	api := c.method.api
 	if screener, ok := api.(Screener); ok && len(m.Bytes) > screenedBytes {
 		if screen := screener.Screen(request); screen != nil {
 			err = screen(m.Bytes)
@@ -226,17 +226,17 @@ func (r *routine) decode(m Message, request any) (err error) {
 	}
 	if message, ok := request.(proto.Message); ok && err == nil && !grpccodec.IsGenerated(request) {
 		var intact func() bool
-		name, _ := r.call.Caller().Client()
-		intact, err = vetted.For(r.ctx, name).Decode(m.Bytes, message)
-		r.custody.Keep(access.Request, intact)
+		name, _ := c.Caller().Client()
+		intact, err = vetted.For(ctx, name).Decode(m.Bytes, message)
+		access.CustodyOf(ctx).Keep(access.Request, intact)
 	} else if err == nil {
 		err = grpccodec.Decode(m.Bytes, request)
 	}
 	switch {
 	case !m.Intact() || err == vetted.ErrDamaged:
 		return ErrCorruptRequest
-	case err != nil && err == r.ctx.Err():
-		return r.contextError()
+	case err != nil && err == ctx.Err():
+		return status.FromContextError(err).Err()
 	case err != nil:
 		return Undecodable(err)
 	}

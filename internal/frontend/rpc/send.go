@@ -56,12 +56,9 @@ const maxScratch = 16 << 10
 // SendEncoded sends a reply that was appended to Buffer. If intact is not nil, it checks what the reply
 // was made from, once the reply has a checksum of its own.
 func (c *Call) SendEncoded(buffer []byte, intact func() bool) {
-	m := seal(buffer)
+	m := Seal(buffer, intact)
 	if m.borrowed = cap(buffer) <= maxScratch; m.borrowed {
 		c.conn.loop.scratch = buffer
-	}
-	if intact != nil && !intact() {
-		m.spoil()
 	}
 	c.send(m)
 }

@@ -1,6 +1,6 @@
 // Package watch delivers a replica's changes to watchers, for every API. A replica has one
 // [Broker]. An API opens a [Stream] for each client stream, adds watches with Create, and calls
-// Next in a loop for the responses to send.
+// Next in a loop for the responses to send, or has the courier bring them: see [Broker.OpenFor].
 //
 // Events have two sources. The feed is the changes that the replica applies: they are decoded once,
 // and queued for the watchers whose keys they touch. History is read through the backend, in pages
@@ -44,6 +44,7 @@ const (
 	readingLarge
 	polling
 	monitoring
+	delivering
 	goroutines
 )
 
@@ -64,6 +65,7 @@ type Broker struct {
 	lagged uint
 
 	reader, largeReader reader
+	courier             courier
 
 	// See epochs.go. readingGaps is held during their read, and newEpoch asks for a barrier.
 	gaps                  atomic.Pointer[epochGaps]
@@ -110,6 +112,7 @@ func newBroker(source backend.Backend, decode func([]byte) (kvapi.Changes, error
 	b := &Broker{backend: source, decode: decode, ask: backend.AskChecked, feed: make(chan []byte, maxFeedEntries), streams: map[*Stream]struct{}{}}
 	b.reader = reader{goroutine: catchingUp, wake: make(chan struct{}, 1)}
 	b.largeReader = reader{goroutine: readingLarge, wake: make(chan struct{}, 1)}
+	b.courier.wake = make(chan struct{}, 1)
 	b.readingGaps, b.newEpoch = make(chan struct{}, 1), make(chan struct{}, 1)
 	b.watchers, b.shares, b.rota.origin = new(registry), map[client]*share{}, time.Now()
 	for i := range b.lobbies {
@@ -126,6 +129,7 @@ func newBroker(source backend.Backend, decode func([]byte) (kvapi.Changes, error
 	b.running.Go(func() { b.catchUp(&b.reader) })
 	b.running.Go(func() { b.catchUp(&b.largeReader) })
 	b.running.Go(b.poll)
+	b.running.Go(b.deliver)
 	b.running.Go(b.monitor)
 	return b
 }
@@ -162,6 +166,7 @@ func (b *Broker) monitor() {
 		b.outage.poll()
 		b.wantHistory()
 		ring(b.largeReader.wake)
+		ring(b.courier.wake)
 		if len(b.feed) == 0 {
 			b.offer(nil)
 		}

@@ -3,6 +3,7 @@ package watch
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -46,13 +47,15 @@ func (s *Stream) Next() ([]Response, error) {
 		if !room {
 			// Events keep queueing meanwhile, and are spilled to history if the wait is long.
 			if looks++; looks%roomLooks == 0 {
+				s.lock()
 				s.spillIfLong()
+				s.broker.mutex.Unlock()
 			}
 			_ = sleep(s.ctx, roomInterval+rand.N(roomInterval))
 			continue
 		}
 		responses, whole := taken.responses()
-		if !whole {
+		if !whole || slices.ContainsFunc(responses, func(r Response) bool { return r.Verify(0, len(r.Events)) != nil }) {
 			s.cancel(ErrDamaged)
 			break
 		}
@@ -72,6 +75,10 @@ func (s *Stream) Next() ([]Response, error) {
 func (s *Stream) take() (b batch, room bool) {
 	s.lock()
 	defer s.broker.mutex.Unlock()
+	return s.takeLocked()
+}
+
+func (s *Stream) takeLocked() (b batch, room bool) {
 	s.broker.verify()
 	_, listed := s.broker.streams[s]
 	s.require(listed)
@@ -119,8 +126,6 @@ func (s *Stream) take() (b batch, room bool) {
 
 // spillIfLong is for a queue that may never fit, since slow readers can hold the room for as long as they like.
 func (s *Stream) spillIfLong() {
-	s.lock()
-	defer s.broker.mutex.Unlock()
 	if s.broker.verify(); s.bulk > replayBytes {
 		s.spill(s.broker.index + 1)
 	}
@@ -194,15 +199,15 @@ func (s *Stream) reports() (reports []Response) {
 	return reports
 }
 
-// responses turns a batch into responses, outside the mutex. It reports whether every event matched
-// its checksum.
+// responses turns a batch into responses. It reports whether every event is of a key that its watcher asked for.
+// Their checksums are left to Verify.
 func (b batch) responses() (responses []Response, whole bool) {
 	responses = b.notices
 	for _, d := range b.deliveries {
 		spec := &d.watcher.spec
 		response, size := Response{Kind: Events, ID: spec.ID, Fragment: spec.Fragment}, 0
 		for i, c := range d.changes {
-			if !c.intact() || !d.watcher.holds(c.key()) {
+			if !d.watcher.holds(c.key()) {
 				return nil, false
 			}
 			if size >= responseBytes && c.revision() != d.changes[i-1].revision() {

@@ -65,7 +65,11 @@ func (s *Stream) require(sound bool) {
 }
 
 // rouse ends a stream whose goroutine does not wake, as after damage to the runtime. If that does not wake it either, it ends the connection.
+// For a stream that has none, it summons the courier again.
 func (s *Stream) rouse() {
+	if s.waker != nil && s.parcel.Load() == nil && (s.due.Load() || len(s.filled)+len(s.notices) > 0) {
+		s.summon()
+	}
 	polls := s.overslept.Load()
 	if polls == 0 || len(s.wake) == 0 || !s.overslept.CompareAndSwap(polls, polls+1) {
 		return
