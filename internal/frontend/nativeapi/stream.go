@@ -81,6 +81,7 @@ type stream struct {
 func (s *Service) Handlers() map[string]func(*rpc.Call) rpc.Handler {
 	return map[string]func(*rpc.Call) rpc.Handler{
 		pb.Keelhaul_Stream_FullMethodName: func(call *rpc.Call) rpc.Handler { return &stream{service: s, call: call} },
+		pb.Keelhaul_Watch_FullMethodName:  s.openWatch,
 	}
 }
 

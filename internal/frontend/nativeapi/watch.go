@@ -1,57 +1,123 @@
 package nativeapi
 
 import (
+	"bytes"
+	"context"
 	"errors"
-	"time"
+	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/base/grpccodec"
+	"github.com/keelhaul/keelhaul/internal/frontend/rpc"
 	"github.com/keelhaul/keelhaul/internal/frontend/watch"
+	"github.com/keelhaul/keelhaul/internal/frontend/watchcall"
 )
 
-// heartbeat lets a client tell a quiet range from a paused replica.
-const heartbeat = time.Second
+// A watching is the [watchcall.Talker] of one watch.
+type watching struct {
+	service *Service
+	// call is nil until the request has come. It has only the request's checksum, which is all that responses depend on.
+	call atomic.Pointer[pb.Call]
+	// sent counts the responses.
+	sent uint64
+	// manifest is that whose voters the client has been told.
+	manifest int
+}
 
-func (s *Service) Watch(call *pb.Call, wire pb.Keelhaul_WatchServer) error {
-	if err := wire.SetHeader(s.groupHeaders()); err != nil {
+func (s *Service) openWatch(call *rpc.Call) rpc.Handler {
+	return watchcall.Open(call, s.broker, &watching{service: s})
+}
+
+// A refusal ends a watch with a response.
+type refusal struct{ code pb.Error }
+
+func (r refusal) Error() string { return r.code.Error() }
+
+// errSpent ends a watch whose last response has said why.
+var errSpent = errors.New("the watch has ended")
+
+func (w *watching) Serve(stream *watch.Stream, decode func(any) error) error {
+	if w.call.Load() != nil {
+		return nil // as grpc-go does, it ignores a second request
+	}
+	call := new(pb.Call)
+	if err := decode(call); err != nil {
 		return err
 	}
-	out := &watchWire{call: call, wire: wire, backend: s.backend, turn: make(chan struct{}, 1)}
 	wanted, code := historyRequest(call.Wrapped)
+	w.call.Store(&pb.Call{Id: call.Id, Wrapped: bytes.Clone(call.Wrapped[max(len(call.Wrapped)-pb.ChecksumSize, 0):])})
 	if code != pb.Error_ERROR_NONE {
-		return out.send(out.wrap(&pb.Response{Error: code}))
+		return refusal{code}
 	}
-	out.startHeartbeat()
-	defer out.stopHeartbeat()
-	stream := s.broker.Open(wire.Context())
-	defer stream.Close()
-	stream.LeaveIfLagging()
-	err := stream.Create(watch.Spec{
+	return stream.Create(watch.Spec{
 		Key: wanted.Key, RangeEnd: wanted.RangeEnd, StartRevision: wanted.StartRevision,
 		Epoch: wanted.Epoch, PrevKV: wanted.PrevKv, EveryPrevKV: true, Progress: true,
 	})
-	for err == nil {
-		var responses []watch.Response
-		responses, err = stream.Next()
-		for _, r := range responses {
-			if errors.Is(r.Reason, watch.ErrTooManyWatches) {
-				return status.Error(codes.ResourceExhausted, r.Reason.Error())
-			}
-			response := responseOf(r)
-			wrapped := out.wrap(response)
-			// The check comes second, so that no damage gets a fresh checksum.
-			if err := r.Verify(0, len(r.Events)); err != nil {
-				return s.unavailable(err)
-			}
-			if err := out.send(wrapped); err != nil || response.Error != pb.Error_ERROR_NONE {
-				return err
-			}
-		}
+}
+
+func (*watching) Arrange([]watch.Response) {}
+
+func (w *watching) Append(buffer []byte, r *watch.Response, _ int) (message []byte, end int, intact func() bool, err error) {
+	if errors.Is(r.Reason, watch.ErrTooManyWatches) {
+		return nil, 0, nil, status.Error(codes.ResourceExhausted, r.Reason.Error())
 	}
-	return s.unavailable(err)
+	response := responseOf(r)
+	reply := w.wrap(response)
+	// The check comes second, so that no damage gets a fresh checksum.
+	if err := r.Verify(0, len(r.Events)); err != nil {
+		return nil, 0, nil, err
+	}
+	if message, err = w.appendReply(buffer, reply); err == nil && response.Error != pb.Error_ERROR_NONE {
+		err = errSpent
+	}
+	return message, len(r.Events), nil, err
+}
+
+func (w *watching) Header() metadata.MD { return w.service.groupHeaders() }
+
+// SignOfLife lets a client tell a quiet range from a paused replica.
+func (w *watching) SignOfLife(buffer []byte) (message []byte) {
+	if call := w.call.Load(); call != nil {
+		message, _ = w.appendReply(buffer, &pb.Reply{Id: call.Id, Responses: w.sent})
+	}
+	return message
+}
+
+func (w *watching) LastWords(buffer []byte, cause error) (message []byte) {
+	if r, refused := cause.(refusal); refused {
+		message, _ = w.appendReply(buffer, w.wrap(&pb.Response{Error: r.code}))
+	}
+	return message
+}
+
+func (w *watching) Status(_ context.Context, cause error) error {
+	if _, refused := cause.(refusal); refused || cause == errSpent {
+		return nil
+	} else if _, worded := status.FromError(cause); worded {
+		return cause
+	}
+	return w.service.unavailable(cause)
+}
+
+// wrap makes the next reply.
+func (w *watching) wrap(response *pb.Response) *pb.Reply {
+	w.sent++
+	response.Number = w.sent
+	call := w.call.Load()
+	reply := &pb.Reply{Id: call.Id, Wrapped: pb.WrapResponse(response, call.Wrapped)}
+	if events := response.GetHistory().GetEvents(); len(events) > 0 {
+		reply.Seal = w.service.backend.Seal(response.Header.Epoch, uint64(events[len(events)-1].Kv.GetModRevision()))
+	}
+	return reply
+}
+
+func (w *watching) appendReply(buffer []byte, reply *pb.Reply) ([]byte, error) {
+	reply.Voters = newVoters(w.service.backend, &w.manifest)
+	return grpccodec.Append(buffer, reply)
 }
 
 func historyRequest(wrapped []byte) (*pb.HistoryRequest, pb.Error) {
@@ -67,7 +133,7 @@ func historyRequest(wrapped []byte) (*pb.HistoryRequest, pb.Error) {
 	return request.GetHistory(), pb.Error_ERROR_NONE
 }
 
-func responseOf(r watch.Response) *pb.Response {
+func responseOf(r *watch.Response) *pb.Response {
 	header := &pb.Header{Epoch: r.Epoch, Index: uint64(r.Index)}
 	switch r.Kind {
 	case watch.Rejected:
@@ -80,64 +146,4 @@ func responseOf(r watch.Response) *pb.Response {
 	}
 	history := &pb.HistoryResponse{Events: r.Events, NextRevision: r.NextRevision}
 	return &pb.Response{Header: header, Result: &pb.Response_History{History: history}}
-}
-
-// watchWire lets a watch's goroutine and its heartbeat take turns to send.
-type watchWire struct {
-	call    *pb.Call
-	wire    pb.Keelhaul_WatchServer
-	backend backend.Backend
-
-	// turn guards the rest. A turn lasts as long as a slow link takes, and waiting for a mutex would stop simulated time.
-	turn  chan struct{}
-	timer *time.Timer // Nil unless the heartbeat is running.
-	// sent counts the responses.
-	sent uint64
-	// manifest is that whose voters the client has been told.
-	manifest int
-}
-
-func (w *watchWire) takeTurn() (end func()) {
-	w.turn <- struct{}{}
-	return func() { <-w.turn }
-}
-
-// wrap makes the next reply, which is to be sent before another is made.
-func (w *watchWire) wrap(response *pb.Response) *pb.Reply {
-	response.Number = w.sent + 1
-	reply := &pb.Reply{Id: w.call.Id, Wrapped: pb.WrapResponse(response, w.call.Wrapped)}
-	if events := response.GetHistory().GetEvents(); len(events) > 0 {
-		reply.Seal = w.backend.Seal(response.Header.Epoch, uint64(events[len(events)-1].Kv.GetModRevision()))
-	}
-	return reply
-}
-
-func (w *watchWire) send(reply *pb.Reply) error {
-	defer w.takeTurn()()
-	w.sent++
-	if w.timer != nil {
-		w.timer.Reset(heartbeat)
-	}
-	return w.sendInTurn(reply)
-}
-
-func (w *watchWire) sendInTurn(reply *pb.Reply) error {
-	reply.Voters = newVoters(w.backend, &w.manifest)
-	return w.wire.Send(reply)
-}
-
-func (w *watchWire) startHeartbeat() {
-	defer w.takeTurn()()
-	w.timer = time.AfterFunc(heartbeat, func() {
-		defer w.takeTurn()()
-		if w.timer != nil && w.sendInTurn(&pb.Reply{Id: w.call.Id, Responses: w.sent}) == nil {
-			w.timer.Reset(heartbeat)
-		}
-	})
-}
-
-func (w *watchWire) stopHeartbeat() {
-	defer w.takeTurn()()
-	w.timer.Stop()
-	w.timer = nil
 }

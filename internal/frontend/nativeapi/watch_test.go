@@ -6,8 +6,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"google.golang.org/grpc/metadata"
-
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend/backendtest"
@@ -15,31 +13,30 @@ import (
 	"github.com/keelhaul/keelhaul/internal/kv"
 )
 
-// A viewer is the client's end of a watch.
-type viewer struct {
-	pb.Keelhaul_WatchServer
-	ctx  context.Context
-	call *pb.Call
-	see  func(*pb.HistoryResponse)
-}
-
-func (v *viewer) Context() context.Context { return v.ctx }
-
-func (v *viewer) SetHeader(metadata.MD) error { return nil }
-
-func (v *viewer) Send(reply *pb.Reply) error {
-	if response, err := pb.UnwrapResponse(reply.Wrapped, v.call.Wrapped); err == nil {
-		v.see(response.GetHistory())
-	}
-	return nil
-}
-
 // view runs a watch of the key "a" for a simulated minute.
 func view(t *testing.T, s *Service, start int64, see func(*pb.HistoryResponse)) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	call := &pb.Call{Wrapped: pb.WrapRequest(&pb.Request{Op: &pb.Request_History{History: &pb.HistoryRequest{Key: []byte("a"), StartRevision: start, PrevKv: true}}})}
-	_ = s.Watch(call, &viewer{ctx: ctx, call: call, see: see})
+	w, stream := &watching{service: s}, s.broker.Open(ctx)
+	defer stream.Close()
+	err := w.Serve(stream, func(request any) error {
+		request.(*pb.Call).Wrapped = call.Wrapped
+		return nil
+	})
+	for err == nil {
+		var responses []watch.Response
+		responses, err = stream.Next()
+		for i := 0; i < len(responses) && err == nil; i++ {
+			message, _, _, failure := w.Append(nil, &responses[i], 0)
+			reply := new(pb.Reply)
+			_ = reply.UnmarshalVT(message)
+			if response, err := pb.UnwrapResponse(reply.Wrapped, call.Wrapped); err == nil {
+				see(response.GetHistory())
+			}
+			err = failure
+		}
+	}
 }
 
 func inBubble(t *testing.T, plot func(*testing.T, *Service)) {

@@ -44,6 +44,7 @@ type Call struct {
 
 	woken            atomic.Bool
 	due, needsLeader bool
+	pulsing, pulsed  bool
 	// closed means that the stream has ended, and finished that the handler has.
 	closed, finished bool
 	// gone is closed, for other goroutines.

@@ -81,6 +81,7 @@ func (l *loop) orderLook() {
 func (l *loop) look() {
 	now, hung, patience := time.Now(), 0, Patience(l.waiting)
 	l.waiting = 0
+	l.pulse()
 	inLine := map[*conn]bool{}
 	for _, c := range l.line {
 		inLine[c] = true
@@ -133,7 +134,9 @@ func (c *conn) look(now time.Time) (waited int) {
 		call.due, call.listed = false, false
 		call.woken.Store(false)
 		call.schedule()
-		call.enlist()
+		if call.enlist(); call.pulsing && !call.finished {
+			call.StartPulse()
+		}
 		lasting := call.lasting.Load()
 		if call.begun && !call.finished && !lasting && call.inflated == nil {
 			call.waited = min(call.waited, crowdLooks) + 1

@@ -43,6 +43,16 @@ func (c *Call) Ended() error {
 	return io.EOF
 }
 
+var errTooSoon = status.Error(codes.Internal, "grpc: the client ended its request too soon")
+
+// EndedTooSoon returns a status if the client of a stream has cut a message short, or left out its only request.
+func (c *Call) EndedTooSoon() error {
+	if end := c.Ended(); end == io.ErrUnexpectedEOF || end == io.EOF && !c.begun && !c.method.stream.ClientStreams {
+		return errTooSoon
+	}
+	return nil
+}
+
 func (c *Call) onData(frame *http2.DataFrame) {
 	if c.credit.add(-int(frame.Length)); c.ended {
 		c.conn.reset(frame.StreamID, http2.ErrCodeStreamClosed)

@@ -180,7 +180,7 @@ func (r *routine) contextError() error { return status.FromContextError(r.ctx.Er
 func (r *routine) RecvMsg(request any) error {
 	err := r.receive(request)
 	if err == io.ErrUnexpectedEOF || err == io.EOF && !r.call.method.stream.ClientStreams {
-		return status.Error(codes.Internal, "grpc: the client ended its request too soon")
+		return errTooSoon
 	}
 	return err
 }

@@ -39,6 +39,9 @@ func (c *Call) SendHeader(header metadata.MD) {
 	}
 }
 
+// HasHeader reports whether the headers have been sent.
+func (c *Call) HasHeader() bool { return c.hasHeaders }
+
 // writable checks the stream's number before it is used: a wrong one would answer another call.
 func (c *Call) writable() bool {
 	if !c.closed && !c.id.sound() {

@@ -4,11 +4,10 @@ package watchcall
 
 import (
 	"context"
-	"errors"
 	"io"
+	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/keelhaul/keelhaul/internal/frontend/rpc"
 	"github.com/keelhaul/keelhaul/internal/frontend/watch"
@@ -21,10 +20,20 @@ type Dialect interface {
 	// Arrange may reorder responses.
 	Arrange([]watch.Response)
 	// Append encodes a response's events from first up to an end of its choice, which is their number or more than first.
-	// Once the message has a checksum, intact checks it against its sources.
+	// Once the message has a checksum, intact checks it against its sources. An error may come with a last message.
 	Append(buffer []byte, r *watch.Response, first int) (message []byte, end int, intact func() bool, _ error)
 	// Status words the reason for which the call ends.
 	Status(ctx context.Context, cause error) error
+}
+
+// A Talker is a Dialect that has more to send than responses. Its messages may be nil.
+type Talker interface {
+	Dialect
+	Header() metadata.MD
+	// SignOfLife is sent once a second, while there is nothing else.
+	SignOfLife(buffer []byte) []byte
+	// LastWords go before the status.
+	LastWords(buffer []byte, cause error) []byte
 }
 
 const (
@@ -32,11 +41,15 @@ const (
 	quickBytes = 16 << 10
 	// An errand encodes messages until it has errandBytes.
 	errandBytes = 64 << 10
+	// leastQuiet makes the longest silence a second and a quarter.
+	leastQuiet = 250 * time.Millisecond
 )
 
 type handler struct {
 	call    *rpc.Call
 	dialect Dialect
+	talker  Talker // nil unless the dialect is one
+	spoke   time.Time
 	ctx     context.Context
 	// stream is nil until opening has ended. Each errand is nil unless it has been started, and its result not been taken.
 	stream   *watch.Stream
@@ -53,7 +66,10 @@ type encoded struct {
 
 // Open returns the handler of a call. Its stream ends if the replica lags: see [watch.Stream.LeaveIfLagging].
 func Open(call *rpc.Call, broker *watch.Broker, dialect Dialect) rpc.Handler {
-	h := &handler{call: call, dialect: dialect, ctx: call.ContextWithCustody()}
+	h := &handler{call: call, dialect: dialect, spoke: time.Now(), ctx: call.ContextWithCustody()}
+	if h.talker, _ = dialect.(Talker); h.talker != nil {
+		call.StartPulse()
+	}
 	h.opening = rpc.Run(call, func() *watch.Stream {
 		stream := broker.OpenFor(h.ctx, call)
 		stream.LeaveIfLagging()
@@ -74,8 +90,6 @@ func (h *handler) Receive(m rpc.Message) bool {
 	return true
 }
 
-var errCutShort = status.Error(codes.Internal, "grpc: the client ended its request too soon")
-
 func (h *handler) Step() {
 	if opened := h.opening.Result(); opened != nil {
 		h.stream, h.opening = *opened, nil
@@ -87,12 +101,41 @@ func (h *handler) Step() {
 		h.endIf(*served)
 	}
 	// A client that has no more to ask still wants its events.
-	if h.serving == nil && errors.Is(h.call.Ended(), io.ErrUnexpectedEOF) {
-		h.endIf(errCutShort)
+	if h.serving == nil {
+		h.endIf(h.call.EndedTooSoon())
 	}
 	h.send()
+	if h.call.Pulsed() && h.talker != nil && h.quiet() {
+		h.say(h.talker.SignOfLife(h.call.Buffer()))
+	}
 	if err := h.stream.Err(); err != nil && h.serving == nil && h.encoding == nil {
+		if h.talker != nil {
+			h.speak()
+			h.say(h.talker.LastWords(h.call.Buffer(), err))
+		}
 		h.call.Finish(h.dialect.Status(h.ctx, err))
+	}
+}
+
+// quiet reports whether a sign of life may go. A client takes that to mean that nothing is on its way.
+func (h *handler) quiet() bool {
+	return h.stream.Parcel() == nil && h.encoding == nil && !h.call.Backlogged() && h.stream.Err() == nil && time.Since(h.spoke).Abs() >= leastQuiet
+}
+
+// speak goes before any message, so that the header shares its packet.
+func (h *handler) speak() {
+	if h.talker == nil {
+		return
+	} else if !h.call.HasHeader() {
+		h.call.SendHeader(h.talker.Header())
+	}
+	h.spoke = time.Now()
+}
+
+func (h *handler) say(message []byte) {
+	if message != nil {
+		h.speak()
+		h.call.SendEncoded(message, nil)
 	}
 }
 
@@ -105,6 +148,7 @@ func (h *handler) endIf(err error) {
 func (h *handler) send() {
 	if done := h.encoding.Result(); done != nil {
 		h.encoding = nil
+		h.speak()
 		for _, m := range done.messages {
 			h.call.SendSealed(m)
 		}
@@ -114,6 +158,7 @@ func (h *handler) send() {
 	switch {
 	case parcel == nil || h.encoding != nil || h.call.Backlogged() || h.stream.Err() != nil:
 	case parcel.Size() <= quickBytes:
+		h.speak()
 		h.conclude(h.encode(parcel, h.call.Buffer, func(message []byte, intact func() bool) bool {
 			h.call.SendEncoded(message, intact)
 			return true
@@ -152,10 +197,12 @@ func (h *handler) encode(parcel *watch.Parcel, buffer func() []byte, emit func(m
 			return err
 		}
 		message, end, intact, err := h.dialect.Append(buffer(), r, first)
+		if message != nil {
+			more = emit(message, intact)
+		}
 		if err != nil {
 			return err
 		}
-		more = emit(message, intact)
 		parcel.Sent(end)
 	}
 }
