@@ -13,10 +13,10 @@ type Errand[Result any] struct{ result atomic.Pointer[Result] }
 // Run starts an errand, whose end wakes the call. The handler must not finish before that.
 func Run[Result any](c *Call, work func() Result) *Errand[Result] {
 	e := new(Errand[Result])
-	c.Caller().Occupy(access.CallBytes)
+	c.Caller().Occupy(routineBytes)
 	go func() {
 		result := work()
-		c.Caller().Occupy(-access.CallBytes)
+		c.Caller().Occupy(-routineBytes)
 		e.result.Store(&result)
 		c.Wake()
 	}()
