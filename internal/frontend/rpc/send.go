@@ -39,6 +39,9 @@ func (c *Call) SendHeader(header metadata.MD) {
 	}
 }
 
+// HasHeader reports whether the headers have been sent.
+func (c *Call) HasHeader() bool { return c.hasHeaders }
+
 // writable checks the stream's number before it is used: a wrong one would answer another call.
 func (c *Call) writable() bool {
 	if !c.closed && !c.id.sound() {
@@ -56,12 +59,9 @@ const maxScratch = 16 << 10
 // SendEncoded sends a reply that was appended to Buffer. If intact is not nil, it checks what the reply
 // was made from, once the reply has a checksum of its own.
 func (c *Call) SendEncoded(buffer []byte, intact func() bool) {
-	m := seal(buffer)
+	m := Seal(buffer, intact)
 	if m.borrowed = cap(buffer) <= maxScratch; m.borrowed {
 		c.conn.loop.scratch = buffer
-	}
-	if intact != nil && !intact() {
-		m.spoil()
 	}
 	c.send(m)
 }
