@@ -95,14 +95,13 @@ func (l *Listener) turnAway(s *socket) {
 	if l.config.Full != nil {
 		l.config.Full()
 	}
-	s.linger()
-}
-
-func (s *socket) linger() {
 	_ = s.SetDeadline(time.Now().Add(lingering))
 	_ = s.CloseWrite()
-	_, _ = io.CopyN(io.Discard, s.Conn, maxHandshakeBytes)
+	s.awaitHangUp()
 }
+
+// awaitHangUp drops what a refused client sends, until it leaves or the socket's deadline passes.
+func (s *socket) awaitHangUp() { _, _ = io.CopyN(io.Discard, s.Conn, maxHandshakeBytes) }
 
 func onThisMachine(conn net.Conn) bool {
 	from, isTCP := conn.RemoteAddr().(*net.TCPAddr)

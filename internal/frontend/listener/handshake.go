@@ -29,7 +29,8 @@ func (l *Listener) shakeHands(s *socket) (_ *tls.Conn, isGRPC bool, err error) {
 	h.yield()
 	s.handshake, s.buffered = nil, maxHandshakeBytes-h.allowance
 	s.address.Caller.Occupy(tlsBytes + handshakeCopies*s.buffered - handshakeBytes)
-	switch plain, isPlain := errors.AsType[tls.RecordHeaderError](err); {
+	plain, isPlain := errors.AsType[tls.RecordHeaderError](err)
+	switch {
 	case isPlain && plain.Conn != nil:
 		h.refusal = fmt.Errorf("%w: it speaks plain text", rights.ErrMissing)
 		_, _ = io.WriteString(s, "HTTP/1.0 400 Bad Request\r\n\r\nkeelhaul: this port needs TLS, and a client's certificate\n") // it is closed either way
@@ -53,11 +54,12 @@ func (l *Listener) shakeHands(s *socket) (_ *tls.Conn, isGRPC bool, err error) {
 	if h.refusal != nil && l.config.Refused != nil {
 		l.config.Refused(s.RemoteAddr(), h.shown, h.refusal)
 	}
-	state := secure.ConnectionState()
-	if err != nil && state.DidResume {
-		s.linger() // so that it reads its void ticket
+	if err != nil && h.refusal != nil && !isPlain {
+		// In TLS 1.3 a client sends its request before it reads the alert, and a closed socket would reset it.
+		// The slowest has what is left of the handshake's time.
+		s.awaitHangUp()
 	}
-	return secure, state.NegotiatedProtocol == "h2", err
+	return secure, secure.ConnectionState().NegotiatedProtocol == "h2", err
 }
 
 // configFor gives a handshake the authorities that are trusted at present. A session that is resumed is verified again.
