@@ -136,6 +136,9 @@ func (o *operations) rangeInTxn(r *pb.RangeRequest) *pb.RangeResponse {
 }
 
 func (o *operations) holds(c *pb.Compare) bool {
+	if c.Epoch != 0 && c.Epoch != uint64(o.meta.epoch) {
+		return false
+	}
 	if o.salvage != nil {
 		return o.salvage.holds(c)
 	}

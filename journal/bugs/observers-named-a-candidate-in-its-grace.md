@@ -8,7 +8,7 @@
 
 **Fix.** A first key that is from after the loss is no leader until its lease's TTL has been waited out. The Election service says that there is no leader, or sends nothing yet. The read by which clientv3 finds the leader waits, if the key has a candidate's note.
 
-An Observe of clientv3's that found no key watches the prefix, and takes the first put for the leader's. [That stays open](../impossible/tell-a-candidate-from-a-registration.md).
+An Observe of clientv3's that found no key watches the prefix, and takes the first put for the leader's. That [stayed open](../impossible/tell-a-candidate-from-a-registration.md) until [the put itself waited](a-candidate-joined-just-as-an-epoch-opened.md).
 
 **Test.** `TestACandidateIsNamedOnlyAfterTheGraceOfABlackout`, and `TestABlackoutHoldsUpNoReadOfAnEarlierLeaderOrOfARegistration` for the other side.
 

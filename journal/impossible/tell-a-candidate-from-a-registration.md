@@ -14,6 +14,4 @@ In the other they look for a service and register it, after a harmless blackout.
 **Wrong guesses.** That no observer could be helped.
 
 **Since then.** [The trade went the other way](../bugs/a-stock-waiter-won-by-a-key-that-came-back.md): a blackout holds up a new registration of that form too.
-What is left is a key that is put just as the epoch opens, after the replica has found no grace to wait out.
-
-The expected failure is `TestKnownBugAStockObserverSeesACandidateThatJoinsJustAsAnEpochOpens`.
+A key that was put just as the epoch opened [now waits too](../bugs/a-candidate-joined-just-as-an-epoch-opened.md), so nothing of this is open.

@@ -1170,12 +1170,14 @@ func (x *TxnResponse) GetResults() []*Result {
 type Compare struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The key's target is on the left, and number or value on the right.
-	Relation      Relation      `protobuf:"varint,1,opt,name=relation,proto3,enum=keelhaul.v1.Relation" json:"relation,omitempty"`
-	Target        CompareTarget `protobuf:"varint,2,opt,name=target,proto3,enum=keelhaul.v1.CompareTarget" json:"target,omitempty"`
-	Key           []byte        `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
-	RangeEnd      []byte        `protobuf:"bytes,4,opt,name=range_end,json=rangeEnd,proto3" json:"range_end,omitempty"`
-	Number        int64         `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
-	Value         []byte        `protobuf:"bytes,6,opt,name=value,proto3" json:"value,omitempty"`
+	Relation Relation      `protobuf:"varint,1,opt,name=relation,proto3,enum=keelhaul.v1.Relation" json:"relation,omitempty"`
+	Target   CompareTarget `protobuf:"varint,2,opt,name=target,proto3,enum=keelhaul.v1.CompareTarget" json:"target,omitempty"`
+	Key      []byte        `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	RangeEnd []byte        `protobuf:"bytes,4,opt,name=range_end,json=rangeEnd,proto3" json:"range_end,omitempty"`
+	Number   int64         `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
+	Value    []byte        `protobuf:"bytes,6,opt,name=value,proto3" json:"value,omitempty"`
+	// If set, the comparison holds in no other epoch.
+	Epoch         uint64 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1250,6 +1252,13 @@ func (x *Compare) GetValue() []byte {
 		return x.Value
 	}
 	return nil
+}
+
+func (x *Compare) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 type Op struct {
@@ -1942,14 +1951,15 @@ const file_keelhaul_v1_keys_proto_rawDesc = "" +
 	"\afailure\x18\x03 \x03(\v2\x0f.keelhaul.v1.OpR\afailure\"Z\n" +
 	"\vTxnResponse\x12\x1c\n" +
 	"\tsucceeded\x18\x02 \x01(\bR\tsucceeded\x12-\n" +
-	"\aresults\x18\x03 \x03(\v2\x13.keelhaul.v1.ResultR\aresults\"\xcd\x01\n" +
+	"\aresults\x18\x03 \x03(\v2\x13.keelhaul.v1.ResultR\aresults\"\xe3\x01\n" +
 	"\aCompare\x121\n" +
 	"\brelation\x18\x01 \x01(\x0e2\x15.keelhaul.v1.RelationR\brelation\x122\n" +
 	"\x06target\x18\x02 \x01(\x0e2\x1a.keelhaul.v1.CompareTargetR\x06target\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x1b\n" +
 	"\trange_end\x18\x04 \x01(\fR\brangeEnd\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x03R\x06number\x12\x14\n" +
-	"\x05value\x18\x06 \x01(\fR\x05value\"\x8a\x02\n" +
+	"\x05value\x18\x06 \x01(\fR\x05value\x12\x14\n" +
+	"\x05epoch\x18\a \x01(\x04R\x05epoch\"\x8a\x02\n" +
 	"\x02Op\x121\n" +
 	"\x05range\x18\x01 \x01(\v2\x19.keelhaul.v1.RangeRequestH\x00R\x05range\x12+\n" +
 	"\x03put\x18\x02 \x01(\v2\x17.keelhaul.v1.PutRequestH\x00R\x03put\x12D\n" +

@@ -106,20 +106,6 @@ func TestKnownBugALockDoesNotWaitOutTheLongerTTLOfAForgottenHolder(t *testing.T)
 	})
 }
 
-// Until its next read, such a key looks like a service's registration.
-func TestKnownBugAStockObserverSeesACandidateThatJoinsJustAsAnEpochOpens(t *testing.T) {
-	play(t, func(s *scene) {
-		lease := s.briefLease()
-		s.backend = &lossBeforeWrite{refuser: refuser{s.group, s}}
-		candidate := s.enterByRecipe(lease)
-		var wrong error
-		if began := time.Now(); len(s.askLeader()) > 0 && time.Since(began) == 0 && !candidate.done.Load() {
-			wrong = errors.New("it is named before it has won")
-		}
-		knownbug.Shows(s, wrong)
-	})
-}
-
 // The epoch may have lost the deletions of the first two keys. The third then leads.
 func TestKnownBugAKeyThatCameBackIsNamedBesideTheLeader(t *testing.T) {
 	play(t, func(s *scene) {

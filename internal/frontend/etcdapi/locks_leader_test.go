@@ -36,6 +36,20 @@ func TestACandidatePutsNoKeyDuringTheGrace(t *testing.T) {
 	}
 }
 
+func TestACandidateThatJoinsJustAsAnEpochOpensPutsNoKeyDuringTheGrace(t *testing.T) {
+	for name, enter := range entrances {
+		play(t, func(s *scene) {
+			lease, due := s.briefLease(), time.Now().Add(briefTTL)
+			s.backend = &lossBeforeWrite{refuser: refuser{s.group, s}}
+			candidate := enter(s, lease)
+			if time.Sleep(time.Until(due) - time.Second); s.holder(0) != nil {
+				s.Errorf("with %s an observer sees %v", name, s.holder(0))
+			}
+			s.holdsAfter(candidate, due)
+		})
+	}
+}
+
 func TestNoStaleKeyIsNamedDuringTheGraceIfItWasRefusedOrHasMovedUp(t *testing.T) {
 	playEntrances(t, func(s *scene, enter func(int64) *contender, lose func()) {
 		leader := s.briefLease()

@@ -1,7 +1,9 @@
 package queue
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"time"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
@@ -43,6 +45,15 @@ func (q Queues) awaitGrace(ctx context.Context, p *Place) error {
 			return err
 		}
 	}
+}
+
+// joinsIn returns the only epoch in which a place's key may be put, or zero for any. An observer of
+// clientv3's takes the first key that it sees for the leader's, and a later epoch may begin with a grace.
+func (p *Place) joinsIn() uint64 {
+	if p.polls() {
+		return 0
+	}
+	return cmp.Or(p.settled, math.MaxUint64)
 }
 
 // graceLeft is one step of awaitGrace.

@@ -52,7 +52,7 @@ func (q Queues) JoinByRecipe(ctx context.Context, request *v1.Request, p *Place)
 	for {
 		response, wrote, err := q.tryRecipe(ctx, request, p)
 		switch put = cmp.Or(wrote, put); {
-		case err == errPlaceLost || err == errRejoin || err == nil && p.settled != response.Header.Epoch:
+		case err == errPlaceLost || err == errRejoin:
 		case err == nil && p.sound():
 			return derived(ctx, func() *v1.Response { return withPut(response, request.GetTxn(), put) }), nil
 		case err == v1.Error_ERROR_LEASE_NOT_FOUND || err == ErrStale: // the key has gone with its lease, or is as it was
@@ -69,7 +69,7 @@ func (q Queues) tryRecipe(ctx context.Context, request *v1.Request, p *Place) (r
 	if _, err := q.ownKeyOrGrace(ctx, p); err != nil {
 		return nil, nil, err
 	}
-	if response, err = q.do(ctx, func() *v1.Request { return p.noting(request) }); err != nil {
+	if response, err = q.do(ctx, func() *v1.Request { return p.joiningBy(request) }); err != nil {
 		return nil, nil, err
 	} else if response.GetTxn().GetSucceeded() {
 		return response, response, nil
@@ -97,14 +97,13 @@ func (q Queues) tryRecipe(ctx context.Context, request *v1.Request, p *Place) (r
 	return nil, put, cmp.Or(err, errRejoin)
 }
 
-// noting returns a recipe's transaction, whose put notes that its key is a place if that is known.
-func (p *Place) noting(request *v1.Request) *v1.Request {
-	if p.mayBePlain {
-		return request
+// joiningBy returns a recipe's transaction, bound to an epoch. Its put notes that its key is a place if that is known.
+func (p *Place) joiningBy(recipe *v1.Request) *v1.Request {
+	request := proto.CloneOf(recipe)
+	if request.GetTxn().Compare[0].Epoch = p.joinsIn(); !p.mayBePlain {
+		request.GetTxn().Success[0].GetPut().QueuedAt = placeNote
 	}
-	noted := proto.CloneOf(request)
-	noted.GetTxn().Success[0].GetPut().QueuedAt = placeNote
-	return noted
+	return request
 }
 
 // withPut makes a response that has only reads tell of an earlier put. If that made the key just as

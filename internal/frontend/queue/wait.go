@@ -199,6 +199,11 @@ func (q Queues) join(ctx context.Context, p *Place) error {
 		if own := keysOf(p.stem(), response.GetTxn().Results[0].GetRange()); len(own) > 0 {
 			return q.takeUp(ctx, p, own[0])
 		}
+		if !p.polls() && p.settled != response.Header.Epoch {
+			if err := q.awaitGrace(ctx, p); err != nil {
+				return err
+			}
+		}
 		seen = int64(response.Header.Index)
 	}
 }
@@ -220,7 +225,7 @@ func (p *Place) joining(seen int64) *v1.TxnRequest {
 	near := around(p.stem())
 	put := &v1.Op{Op: &v1.Op_Put{Put: &v1.PutRequest{Key: p.key(), Value: p.Value, Lease: p.Lease, QueuedAt: placeNote}}}
 	absent := createdAt(near.Key, seen+1)
-	absent.RangeEnd, absent.Relation = near.RangeEnd, v1.Relation_RELATION_LESS
+	absent.RangeEnd, absent.Relation, absent.Epoch = near.RangeEnd, v1.Relation_RELATION_LESS, p.joinsIn()
 	return &v1.TxnRequest{Compare: []*v1.Compare{absent}, Success: []*v1.Op{put}, Failure: []*v1.Op{{Op: &v1.Op_Range{Range: near}}}}
 }
 

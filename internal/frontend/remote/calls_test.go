@@ -42,6 +42,25 @@ func TestRequestsPassOverALongPath(t *testing.T) {
 	}
 }
 
+// A lock's candidate relies on this, since a gateway may hold its write while an epoch opens.
+func TestAWriteThatNamesItsEpochAppliesInNoOther(t *testing.T) {
+	story(t, 1, func(r *rig) {
+		g := r.gateway()
+		epoch := do(g, get("k")).Header.Epoch
+		putInEpoch := func(value string) *pb.Request {
+			return &pb.Request{Op: &pb.Request_Txn{Txn: &pb.TxnRequest{
+				Compare: []*pb.Compare{{Key: []byte("absent"), Epoch: epoch}},
+				Success: []*pb.Op{{Op: &pb.Op_Put{Put: put("k", value).GetPut()}}},
+			}}}
+		}
+		r.must(do(g, putInEpoch("in time")).err)
+		r.NewEpoch(true)
+		if r.must(do(g, putInEpoch("late")).err); r.value("k") != "in time" {
+			t.Errorf("the key has %q", r.value("k"))
+		}
+	})
+}
+
 // The network holds a write for so long that its client is told of an unknown outcome, and writes again.
 func TestAHeldWriteDoesNotUndoALaterOne(t *testing.T) {
 	story(t, 2, func(r *rig) {
