@@ -126,7 +126,7 @@ func (l *link) hear() *v1.Downward {
 // ask tries until it gets a response.
 func (l *link) ask(name string, owner kvapi.Owner, wrapped []byte) (response *v1.Response, _ error) {
 	for began := time.Now(); time.Since(began) < patience; {
-		l.Send(&v1.Upward{Echo: l.beat, Envelopes: []*v1.Envelope{{Id: 1, Name: name, Owner: uint64(owner), Wrapped: wrapped, Life: 3000, Left: 3000}}})
+		l.Send(&v1.Upward{Echo: l.beat, Permit: 3000, Envelopes: []*v1.Envelope{{Id: 1, Name: name, Owner: uint64(owner), Wrapped: wrapped, Life: 3000, Left: 3000}}})
 		m := l.hear()
 		for ; len(m.Outcomes) == 0; m = l.hear() {
 		}

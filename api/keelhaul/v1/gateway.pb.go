@@ -95,13 +95,17 @@ type Upward struct {
 	Echo uint64 `protobuf:"varint,3,opt,name=echo,proto3" json:"echo,omitempty"`
 	// The gateway's clock.
 	Sent uint64 `protobuf:"varint,4,opt,name=sent,proto3" json:"sent,omitempty"`
-	// The ids of writes whose clients have left since.
+	// The ids of writes that will get no further permit.
 	Withdrawn []uint64 `protobuf:"varint,5,rep,packed,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	// Seals to Present.
 	Seals [][]byte `protobuf:"bytes,6,rep,name=seals,proto3" json:"seals,omitempty"`
 	// The latest seals that earlier links have brought, with a link's first marks. The replica
 	// takes nothing more until it has judged them, and ends the link if the group has gone back.
-	Shown         *JudgeRequest `protobuf:"bytes,7,opt,name=shown,proto3" json:"shown,omitempty"`
+	Shown *JudgeRequest `protobuf:"bytes,7,opt,name=shown,proto3" json:"shown,omitempty"`
+	// The ids of earlier writes whose clients still waited then.
+	Awaited []uint64 `protobuf:"varint,8,rep,packed,name=awaited,proto3" json:"awaited,omitempty"`
+	// Those writes, and the envelopes', may start until so long after the echoed beat. Later they wait for a newer word.
+	Permit        uint32 `protobuf:"varint,9,opt,name=permit,proto3" json:"permit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -185,6 +189,20 @@ func (x *Upward) GetShown() *JudgeRequest {
 	return nil
 }
 
+func (x *Upward) GetAwaited() []uint64 {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
+}
+
+func (x *Upward) GetPermit() uint32 {
+	if x != nil {
+		return x.Permit
+	}
+	return 0
+}
+
 // An Envelope is one request. The replica finds out its class by itself.
 type Envelope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -197,7 +215,7 @@ type Envelope struct {
 	Owner uint64 `protobuf:"fixed64,4,opt,name=owner,proto3" json:"owner,omitempty"`
 	// The client's address, for a write's audit record.
 	Source []byte `protobuf:"bytes,5,opt,name=source,proto3" json:"source,omitempty"`
-	// A write is refused unless it can be started within so long of the echoed beat.
+	// Whatever its permits, a write is refused unless it can be started within so long of the echoed beat.
 	Life uint32 `protobuf:"varint,6,opt,name=life,proto3" json:"life,omitempty"`
 	// How much longer the gateway waits for the outcome.
 	Left uint32 `protobuf:"varint,7,opt,name=left,proto3" json:"left,omitempty"`
@@ -844,7 +862,7 @@ var File_keelhaul_v1_gateway_proto protoreflect.FileDescriptor
 
 const file_keelhaul_v1_gateway_proto_rawDesc = "" +
 	"\n" +
-	"\x19keelhaul/v1/gateway.proto\x12\vkeelhaul.v1\"\xf4\x01\n" +
+	"\x19keelhaul/v1/gateway.proto\x12\vkeelhaul.v1\"\xa6\x02\n" +
 	"\x06Upward\x12(\n" +
 	"\x05marks\x18\x01 \x01(\v2\x12.keelhaul.v1.MarksR\x05marks\x123\n" +
 	"\tenvelopes\x18\x02 \x03(\v2\x15.keelhaul.v1.EnvelopeR\tenvelopes\x12\x12\n" +
@@ -852,7 +870,9 @@ const file_keelhaul_v1_gateway_proto_rawDesc = "" +
 	"\x04sent\x18\x04 \x01(\x04R\x04sent\x12\x1c\n" +
 	"\twithdrawn\x18\x05 \x03(\x04R\twithdrawn\x12\x14\n" +
 	"\x05seals\x18\x06 \x03(\fR\x05seals\x12/\n" +
-	"\x05shown\x18\a \x01(\v2\x19.keelhaul.v1.JudgeRequestR\x05shown\"\xc6\x01\n" +
+	"\x05shown\x18\a \x01(\v2\x19.keelhaul.v1.JudgeRequestR\x05shown\x12\x18\n" +
+	"\aawaited\x18\b \x03(\x04R\aawaited\x12\x16\n" +
+	"\x06permit\x18\t \x01(\rR\x06permit\"\xc6\x01\n" +
 	"\bEnvelope\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awrapped\x18\x02 \x01(\fR\awrapped\x12\x12\n" +

@@ -88,6 +88,8 @@ func (s callSender) Presence() backend.Presence {
 	return backend.Waiting
 }
 
+func (s callSender) Deadline() (time.Time, bool) { return s.ctx.Deadline() }
+
 // An Echoer is a Transport that can ask its client.
 type Echoer interface {
 	// Echo reports whether the client has shown that it still waited for the call after Echo began.

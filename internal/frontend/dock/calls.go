@@ -52,8 +52,9 @@ type call struct {
 	id      uint64
 	wrapped []byte
 	client  backend.Client
-	// By the link's clock, a write must start before stale.
+	// By the link's clock, a write must start before stale, and before permitted. Later words raise that.
 	echo, stale time.Duration
+	permitted   atomic.Int64
 	withdrawn   atomic.Bool
 }
 
@@ -66,22 +67,58 @@ type ended struct {
 
 func (e ended) size() int { return callBytes + len(e.reply) }
 
-// Presence implements [backend.Sender]. The gateway calls a write's outcome unknown once it is stale, and its client may then
-// write again by another path. So no write starts later than that, however long a network or a pause has held it.
+// Presence implements [backend.Sender]. Only the gateway sees the client, so a write starts only under its permit, however long
+// a network or a pause has held either. Once that has lapsed, the client may have written again by another path.
 func (c *call) Presence() backend.Presence {
 	presence := c.calls.link.call.Presence() // first, since the news of a withdrawal comes that way
-	if c.late() || c.withdrawn.Load() {
-		return backend.Gone
+	if presence == backend.Gone {
+		return presence
+	}
+	if own := c.permission(); own != backend.Waiting {
+		return own
 	}
 	return presence
 }
 
-func (c *call) late() bool {
-	now := c.calls.link.clock(time.Now())
-	return now >= c.stale || now < c.echo
+func (c *call) permission() backend.Presence {
+	switch now := c.calls.link.clock(time.Now()); {
+	case now >= c.stale || now < c.echo || c.withdrawn.Load():
+		return backend.Gone
+	case now >= time.Duration(c.permitted.Load()):
+		return backend.Unheard
+	}
+	return backend.Waiting
 }
 
-func (s *calls) start(envelope *pb.Envelope, echo uint64) {
+// permitOf is the end of a message's permit. One whose echo lies in the future permits nothing.
+func (s *calls) permitOf(in *pb.Upward) int64 {
+	if in.Echo > uint64(s.link.clock(time.Now()).Milliseconds()) {
+		return 0
+	}
+	return int64(time.Duration(in.Echo+uint64(in.Permit)) * time.Millisecond)
+}
+
+// obey takes the gateway's word on its earlier writes, and starts its new requests.
+func (s *calls) obey(in *pb.Upward) {
+	permit := s.permitOf(in)
+	s.mutex.Lock()
+	for _, id := range in.Withdrawn {
+		if c := s.inFlight[id]; c != nil {
+			c.withdrawn.Store(true)
+		}
+	}
+	for _, id := range in.Awaited {
+		if c := s.inFlight[id]; c != nil {
+			c.permitted.Store(permit)
+		}
+	}
+	s.mutex.Unlock()
+	for _, envelope := range in.Envelopes {
+		s.start(envelope, in.Echo, permit)
+	}
+}
+
+func (s *calls) start(envelope *pb.Envelope, echo uint64, permit int64) {
 	owner := kvapi.Owner(envelope.Owner)
 	c := &call{calls: s, id: envelope.Id, wrapped: envelope.Wrapped, client: backend.Client{Name: envelope.Name}, echo: time.Duration(echo) * time.Millisecond}
 	c.stale = c.echo + min(time.Duration(envelope.Life)*time.Millisecond, batcher.ReplyTimeout)
@@ -89,7 +126,10 @@ func (s *calls) start(envelope *pb.Envelope, echo uint64) {
 		c.client.Source = netip.PrefixFrom(address, min(address.BitLen(), 64))
 	}
 	request, code := classify(envelope, owner)
-	switch {
+	if request.Renewal { // which undoes nothing
+		permit = int64(c.stale)
+	}
+	switch c.permitted.Store(permit); {
 	case !s.admit(c):
 		c.finish(backend.Reply{}, errTooMany)
 	case code != pb.Error_ERROR_NONE:
@@ -132,16 +172,6 @@ func (s *calls) admit(c *call) (room bool) {
 		s.inFlight[c.id] = c
 	}
 	return room
-}
-
-func (s *calls) withdraw(ids []uint64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, id := range ids {
-		if c := s.inFlight[id]; c != nil {
-			c.withdrawn.Store(true)
-		}
-	}
 }
 
 func (c *call) finish(reply backend.Reply, err error) {
@@ -219,7 +249,7 @@ func (s *calls) fateOf(e ended) pb.Fate {
 		return pb.Fate_FATE_FINAL
 	case errors.Is(e.err, backend.ErrOverloaded):
 		return pb.Fate_FATE_OVERLOADED
-	case errors.Is(e.err, batcher.ErrNotTaken) || e.stale > e.echo && e.late() || config.Weary() || s.link.trouble() != nil:
+	case errors.Is(e.err, batcher.ErrNotTaken) || e.stale > e.echo && e.permission() != backend.Waiting || config.Weary() || s.link.trouble() != nil:
 		return pb.Fate_FATE_AGAIN
 	}
 	return pb.Fate_FATE_REFUSED

@@ -134,10 +134,7 @@ func (l *link) take(in *pb.Upward) {
 			l.dock.config.Backend.Present(seal)
 		}
 	}
-	l.calls.withdraw(in.Withdrawn)
-	for _, envelope := range in.Envelopes {
-		l.calls.start(envelope, in.Echo)
-	}
+	l.calls.obey(in)
 }
 
 func (l *link) mark(marks *pb.Marks) error {

@@ -16,8 +16,8 @@ import (
 // The rules that keep a write from being applied twice, or late:
 //
 //  1. It is sent again only after a refusal. Reads and renewals may be sent again at any time.
-//  2. It is sent only while its client waits, and is withdrawn if that client leaves.
-//  3. It echoes a beat, and the replica starts it only for a short life after that beat. Then it is stale.
+//  2. The replica starts it only under a short permit, which counts from a beat and ends by its client's deadline. Then it is stale.
+//  3. It gets a permit only while its client waits, and is withdrawn if that client leaves.
 //  4. Its outcome is called unknown only once it is stale, or by the replica.
 //  5. No write takes a new link while one on an old link has no outcome, and is not stale.
 
@@ -28,8 +28,6 @@ const (
 	dueMargin = 3 * tick
 	// leastLeft, and a round trip, is the least time that is worth sending a request for.
 	leastLeft = 100 * time.Millisecond
-	// A write's client is looked at again once it has been under way for so long.
-	recheckAfter = 100 * time.Millisecond
 	// drift is more than two clocks differ by in a write's life.
 	drift = 10 * time.Millisecond
 	// A call that was refused waits for a tick, and then twice as long each time, up to longestRetry.
@@ -53,10 +51,10 @@ type call struct {
 	ticket batcher.Ticket
 	index  int
 	due    time.Time
-	// id, sent and stale are of the latest time that it was sent.
-	id          uint64
-	sent, stale time.Time
-	withdrawn   bool
+	// These are of the latest time that it was sent. It cannot start after stale, which no permit takes past end.
+	id               uint64
+	sent, stale, end time.Time
+	withdrawn        bool
 	// It was refused, and waits for pause after refused.
 	refused time.Time
 	pause   time.Duration
@@ -86,6 +84,16 @@ func (c *call) presence() backend.Presence {
 		return backend.Waiting
 	}
 	return c.Sender.Presence()
+}
+
+// deadline is when the call is given up, by its client or by this gateway.
+func (c *call) deadline() time.Time {
+	if sender, ok := c.Sender.(backend.Hurried); ok {
+		if deadline, known := sender.Deadline(); known {
+			return earlier(deadline, c.due)
+		}
+	}
+	return c.due
 }
 
 // Takes implements [batcher.Outlet]. While no link is usable the calls wait here, since only
@@ -182,8 +190,14 @@ func (l *link) take(call *call, id uint64, now time.Time) *pb.Envelope {
 	envelope := &pb.Envelope{Id: id, Wrapped: call.Wrapped, Owner: uint64(call.Owner), Proof: call.Proof, Left: uint32((call.left(now) - l.roundTrip).Milliseconds())}
 	call.id, call.sent, call.withdrawn, l.calls[id] = id, now, false, call
 	if !call.ReadOnly {
-		life := min(l.patience(), call.due.Sub(l.beatAt)-drift)
-		envelope.Life, call.stale = uint32(life.Milliseconds()), l.beatAt.Add(life+drift)
+		life := max(call.deadline().Sub(l.beatAt)-drift, time.Millisecond)
+		if !call.once() {
+			life = min(life, l.patience())
+		}
+		envelope.Life, call.end = uint32(life.Milliseconds()), l.beatAt.Add(life+drift)
+		if call.stale = call.end; call.once() {
+			call.stale = l.lapse(call, now)
+		}
 	}
 	if !call.Arrived.IsZero() {
 		envelope.Age = uint32(min(max(now.Sub(call.Arrived), time.Millisecond), time.Hour).Milliseconds())
@@ -194,6 +208,18 @@ func (l *link) take(call *call, id uint64, now time.Time) *pb.Envelope {
 		}
 	}
 	return envelope
+}
+
+// lapse is when a permit ends that a write is given now.
+func (l *link) lapse(call *call, now time.Time) time.Time {
+	return earlier(l.beatAt.Add(l.permit(now)+drift), call.end)
+}
+
+func earlier(a, b time.Time) time.Time {
+	if a.Before(b) {
+		return a
+	}
+	return b
 }
 
 // conclude takes the outcome of a call.
@@ -253,7 +279,7 @@ func (c *carrier) takeBack(l *link) {
 	c.unsent = append(again, c.unsent...)
 }
 
-// reviewCalls ends the calls that can wait no longer, and withdraws the writes that nobody waits for.
+// reviewCalls ends the calls that can wait no longer.
 func (c *carrier) reviewCalls(now time.Time) {
 	c.unsent = slices.DeleteFunc(c.unsent, func(call *call) bool {
 		late := call.left(now) <= leastLeft
@@ -263,7 +289,6 @@ func (c *carrier) reviewCalls(now time.Time) {
 		return late
 	})
 	for _, l := range c.links {
-		var withdrawn []uint64
 		lost := l != c.current && l.grade() == dead
 		for id, call := range l.calls {
 			switch {
@@ -273,13 +298,40 @@ func (c *carrier) reviewCalls(now time.Time) {
 			case call.left(now) <= 0, lost && !now.Before(call.stale):
 				delete(l.calls, id)
 				c.fail(call, errLinkLost)
-			case call.once() && !call.withdrawn && now.Sub(call.sent) >= recheckAfter && !l.ended && !l.wire.full() && call.presence() == backend.Gone:
-				call.withdrawn, withdrawn = true, append(withdrawn, id)
 			}
 		}
-		if withdrawn != nil {
-			l.send(&pb.Upward{Withdrawn: withdrawn}, now)
+		if !l.ended && !l.wire.full() {
+			l.reviewWrites(l == c.current && l.grade() != dead, now)
 		}
+	}
+}
+
+// reviewWrites withdraws the writes that nobody waits for, and all those of a link that is not in use. The others get
+// new permits, but only once one is late, since the link may be thin.
+func (l *link) reviewWrites(inUse bool, now time.Time) {
+	var withdrawn, awaited []uint64
+	late := false
+	for id, call := range l.calls {
+		if !call.once() || call.withdrawn {
+			continue
+		}
+		switch presence := call.presence(); {
+		case presence == backend.Gone || !inUse:
+			call.withdrawn, withdrawn = true, append(withdrawn, id)
+		case presence == backend.Waiting:
+			awaited, late = append(awaited, id), late || now.Sub(call.sent) > l.quickest
+		}
+	}
+	if !late || l.wire.backlog() >= messageBytes { // behind which a permit would lapse
+		awaited = nil
+	}
+	for _, id := range awaited {
+		if call := l.calls[id]; l.lapse(call, now).After(call.stale) {
+			call.stale = l.lapse(call, now)
+		}
+	}
+	if withdrawn != nil || awaited != nil {
+		l.send(&pb.Upward{Withdrawn: withdrawn, Awaited: awaited}, now)
 	}
 }
 

@@ -31,8 +31,8 @@ func TestRequestsPassOverALongPath(t *testing.T) {
 				time.Sleep(37 * ms)
 			}
 			r.sees(roundTrip, w, want...)
-			r.must(do(g, put("large", strings.Repeat("x", 500<<10))).err)
-			if view := g.View(); r.count("n") != 30 || g.inUse() != used || (view.RoundTrip-roundTrip).Abs() > 30*ms || used.histories.Load() > 0 {
+			view := g.View() // before a large write fills the path
+			if r.must(do(g, put("large", strings.Repeat("x", 500<<10))).err); r.count("n") != 30 || g.inUse() != used || (view.RoundTrip-roundTrip).Abs() > 30*ms || used.histories.Load() > 0 {
 				t.Errorf("over %v it counted to %d with %d reads of history, and has %+v", roundTrip, r.count("n"), used.histories.Load(), view)
 			}
 			if skew := time.Until(g.Now()) - time.Hour; skew.Abs() > roundTrip+ms {
@@ -102,25 +102,30 @@ func TestAnOutcomeIsUnknownOnlyOnceTheWriteIsStale(t *testing.T) {
 	})
 }
 
-// The same, but the client gives up by itself, and writes again through this gateway.
+// The same, but the client gives up by itself, and writes again through this gateway. A far link's permit outlasts the move.
 func TestAWriteOnANewLinkWaitsForThoseOnTheOld(t *testing.T) {
-	story(t, 2, func(r *rig) {
-		g, hasty := r.gateway(), new(client)
-		first := g.inUse()
-		first.queue.shut.Store(true)
-		start(g, put("breaker", "closed"), hasty)
-		time.Sleep(20 * ms)
-		first.up.shut.Store(true)
-		first.hangUp(&first.near)
-		hasty.gone.Store(true)
-		time.Sleep(ms)
-		time.AfterFunc(300*ms, func() { first.queue.shut.Store(false) })
-		r.must(do(g, put("breaker", "open")).err)
-		time.Sleep(time.Second)
-		if value := r.value("breaker"); value != "open" {
-			t.Error("the breaker is", value)
-		}
-	})
+	for roundTrip, held := range map[time.Duration]time.Duration{10 * ms: 300 * ms, 600 * ms: 150 * ms} {
+		story(t, 2, func(r *rig) {
+			r.roundTrip = roundTrip
+			g, hasty := r.gateway(), new(client)
+			time.Sleep(2 * time.Second)
+			first := g.inUse()
+			first.queue.shut.Store(true)
+			start(g, put("breaker", "closed"), hasty)
+			time.Sleep(roundTrip/2 + 15*ms)
+			r.roundTrip = 10 * ms
+			first.up.shut.Store(true)
+			first.hangUp(&first.near)
+			hasty.gone.Store(true)
+			time.Sleep(ms)
+			time.AfterFunc(held, func() { first.queue.shut.Store(false) })
+			r.must(do(g, put("breaker", "open")).err)
+			time.Sleep(time.Second)
+			if value := r.value("breaker"); value != "open" {
+				t.Error("the breaker is", value)
+			}
+		})
+	}
 }
 
 func TestAWriteWhoseClientHasLeftIsWithdrawn(t *testing.T) {
@@ -136,6 +141,51 @@ func TestAWriteWhoseClientHasLeftIsWithdrawn(t *testing.T) {
 			t.Errorf("it ended with %v, and counts %d", err, r.count("n"))
 		}
 	})
+}
+
+// The link holds a write and the news of its client, for less time than makes the gateway leave it.
+func TestAWriteDoesNotStartOnOldNewsOfItsClient(t *testing.T) {
+	for name, c := range map[string]struct{ deadline, hangsUp, held time.Duration }{
+		"that hangs up":   {hangsUp: 10 * ms, held: 70 * ms},
+		"with a deadline": {deadline: 20 * ms, held: 21 * ms},
+	} {
+		story(t, 1, func(r *rig) {
+			g, hasty := r.gateway(), new(client)
+			time.Sleep(2 * time.Second)
+			p := g.inUse()
+			p.up.shut.Store(true)
+			if p.lingers.Store(true); c.deadline > 0 {
+				hasty.deadline = time.Now().Add(c.deadline)
+			} else {
+				time.AfterFunc(c.hangsUp, func() { hasty.gone.Store(true) })
+			}
+			outcome := start(g, put("breaker", "closed"), hasty)
+			time.Sleep(c.held)
+			r.must(do(r.Backend, put("breaker", "open")).err)
+			p.up.shut.Store(false)
+			if err := (<-outcome).err; !errors.Is(err, backend.ErrRefused) || r.value("breaker") != "open" {
+				t.Errorf("for a client %s it ended with %v, and the breaker is %s", name, err, r.value("breaker"))
+			}
+		})
+	}
+}
+
+func TestAWriteKeepsItsPlaceWhileItsClientWaits(t *testing.T) {
+	for _, roundTrip := range []time.Duration{10 * ms, 600 * ms} {
+		story(t, 1, func(r *rig) {
+			r.roundTrip = roundTrip
+			g := r.gateway()
+			g.inUse().queue.shut.Store(true)
+			outcome := start(g, add("n"), new(client))
+			time.Sleep(2 * time.Second)
+			g.inUse().queue.shut.Store(false)
+			time.Sleep(10 * ms)
+			if count := r.count("n"); count != 1 {
+				t.Errorf("over %v it counts %d", roundTrip, count)
+			}
+			r.must((<-outcome).err)
+		})
+	}
 }
 
 func TestAWriteThatWaitedOutAnOutageIsSentOnlyIfItsClientStillWaits(t *testing.T) {

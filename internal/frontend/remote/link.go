@@ -13,6 +13,8 @@ const (
 	firstWord = 5 * time.Second
 	// A gateway says something at least once in each wordInterval.
 	wordInterval = time.Second
+	// freshLook is for how long a look at a client holds, apart from the time that the news takes. A replica allows its own looks as much.
+	freshLook = 50 * time.Millisecond
 )
 
 // A wire carries one link. No method may block.
@@ -54,7 +56,8 @@ type link struct {
 	beat                uint64
 	beatAt              time.Time
 	seal                []byte
-	roundTrip           time.Duration
+	// roundTrip is quick to rise, and quickest slow.
+	roundTrip, quickest time.Duration
 
 	// spoke is this end's clock in its latest message, and heard that in the latest which has arrived.
 	spoke, heard uint64
@@ -68,21 +71,27 @@ type link struct {
 	calls map[uint64]*call
 }
 
-// patience is both how long the link may be silent, and how long after a beat a write that echoes it may start.
-// So the writes on a link that is left for its silence are stale already.
+// patience is how long the link may be silent.
 func (l *link) patience() time.Duration {
 	return leastPatience + 2*min(max(l.roundTrip, 0), longestRoundTrip)
+}
+
+// permit is for how long after the latest beat a write may start, if its client is found waiting after now. The beat took
+// one way, and the permit takes the other. So a write starts hardly later than the news of a hang-up could have come.
+func (l *link) permit(now time.Time) time.Duration {
+	return now.Sub(l.beatAt) + min(max(l.quickest, 0), longestRoundTrip)*5/4 + freshLook
 }
 
 func (l *link) clock(now time.Time) uint64 { return uint64(now.Sub(l.opened).Milliseconds()) + 1 }
 
 func (l *link) hear(m *pb.Downward, now time.Time) {
 	if l.beat, l.beatAt, l.silent = m.Beat, now, 0; l.greeted.IsZero() {
-		l.greeted, l.roundTrip = now, now.Sub(l.opened)/2
+		l.greeted, l.roundTrip, l.quickest = now, now.Sub(l.opened)/2, now.Sub(l.opened)/2
 	}
 	if m.Heard != l.heard {
 		sample := min(max(time.Duration(l.clock(now)-m.Heard-uint64(m.Held))*time.Millisecond, 0), longestRoundTrip)
 		l.roundTrip = min(max(l.roundTrip, 0), longestRoundTrip)
+		l.quickest = min(sample, max(l.quickest, 0)*7/8+sample/8)
 		l.heard, l.deaf, l.roundTrip = m.Heard, 0, l.roundTrip+max((sample-l.roundTrip)/2, (sample-l.roundTrip)/8)
 	}
 	if m.Standing != nil {
@@ -108,7 +117,9 @@ func (l *link) tick() {
 
 func (l *link) send(m *pb.Upward, now time.Time) {
 	l.spoke = l.clock(now)
-	m.Echo, m.Sent = l.beat, l.spoke
+	if m.Echo, m.Sent = l.beat, l.spoke; len(m.Envelopes)+len(m.Awaited) > 0 {
+		m.Permit = uint32(l.permit(now).Milliseconds())
+	}
 	l.wire.send(m)
 }
 

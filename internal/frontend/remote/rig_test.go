@@ -301,10 +301,15 @@ func (g *gateway) inUse() *replica {
 }
 
 // A client may leave while its request is under way.
-type client struct{ gone atomic.Bool }
+type client struct {
+	gone     atomic.Bool
+	deadline time.Time
+}
+
+func (c *client) Deadline() (time.Time, bool) { return c.deadline, !c.deadline.IsZero() }
 
 func (c *client) Presence() backend.Presence {
-	if c.gone.Load() {
+	if c.gone.Load() || !c.deadline.IsZero() && time.Now().After(c.deadline) {
 		return backend.Gone
 	}
 	return backend.Waiting

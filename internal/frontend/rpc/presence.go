@@ -94,3 +94,6 @@ func (c *Call) Presence() backend.Presence {
 	h.wanted.Store(true)
 	return backend.Unheard
 }
+
+// Deadline implements [backend.Hurried].
+func (c *Call) Deadline() (time.Time, bool) { return c.deadline, !c.deadline.IsZero() }
