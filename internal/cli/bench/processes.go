@@ -16,13 +16,15 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/keelhaul/keelhaul/internal/server/supervisor"
 )
 
 // ProcessConnections is the most that one process should make, which a common limit on open files allows.
 // Processes are as few as can be, since each checks an answer only against those that it got itself.
 const ProcessConnections = 10_000
 
-// Processes are the shards of one run, which begin together.
+// Processes are the shards of one run, which begin together. On Linux they end with this process, even if it is killed.
 type Processes struct {
 	// Ctx ends if one of them ends without a report.
 	Ctx     context.Context
@@ -40,7 +42,7 @@ func StartProcesses(ctx context.Context, count int, command func(ctx context.Con
 	ready := make(chan struct{}, count)
 	for i := range count {
 		shard := command(p.Ctx, i)
-		shard.Stderr = new(strings.Builder)
+		shard.Stderr, shard.SysProcAttr = new(strings.Builder), supervisor.EndsWithParent()
 		cue, errIn := shard.StdinPipe()
 		out, errOut := shard.StdoutPipe()
 		p.cues = append(p.cues, cue)

@@ -31,7 +31,8 @@ func (g *Group) StartGateway(name string, rights ...string) (*Gateway, error) {
 func (g *Group) StartGateways(count int) (all []*Gateway, _ error) {
 	var addresses []string
 	for i := range count {
-		addresses = append(addresses, fmt.Sprint("127.0.0.1:", g.gatewayPort(len(g.gateways)+i)))
+		host, port := g.gatewayPlace(len(g.gateways) + i)
+		addresses = append(addresses, fmt.Sprint(host, ":", port))
 	}
 	for i := range count {
 		gateway, err := g.startGateway(fmt.Sprint("gw", len(g.gateways)+1), nil, slices.Concat(addresses[i:], addresses[:i]))
@@ -42,14 +43,19 @@ func (g *Group) StartGateways(count int) (all []*Gateway, _ error) {
 	return all, nil
 }
 
-func (g *Group) gatewayPort(number int) int { return g.base + firstGatewayPort + 10*number }
+func (g *Group) gatewayPlace(number int) (host string, port int) {
+	if number < len(g.options.GatewayHosts) {
+		return g.options.GatewayHosts[number], g.base + firstGatewayPort
+	}
+	return "127.0.0.1", g.base + firstGatewayPort + 10*number
+}
 
 func (g *Group) startGateway(name string, rights, advertised []string) (*Gateway, error) {
-	if len(g.gateways) == maxGateways {
-		return nil, fmt.Errorf("a group has ports for %d gateways", maxGateways)
+	if len(g.gateways) == max(maxGateways, len(g.options.GatewayHosts)) {
+		return nil, fmt.Errorf("a group has ports for %d gateways", len(g.gateways))
 	}
-	port := g.gatewayPort(len(g.gateways))
-	address := fmt.Sprint("127.0.0.1:", port)
+	host, port := g.gatewayPlace(len(g.gateways))
+	address := fmt.Sprint(host, ":", port)
 	arguments := []string{g.options.Binary, "gateway", "--listen", address, "--endpoints", strings.Join(g.Endpoints(), ",")}
 	if advertised != nil {
 		arguments = append(arguments, "--advertise", strings.Join(advertised, ","))
@@ -58,12 +64,17 @@ func (g *Group) startGateway(name string, rights, advertised []string) (*Gateway
 		if len(rights) == 0 {
 			rights = []string{"--gateway-for-all", "--all"}
 		}
-		if err := command(g.options.Binary, slices.Concat([]string{"cert", "issue", name, "--dir", g.dir, "--host", "127.0.0.1"}, rights)...); err != nil {
+		if err := command(g.options.Binary, slices.Concat([]string{"cert", "issue", name, "--dir", g.dir, "--host", host}, rights)...); err != nil {
 			return nil, err
 		}
 		arguments = append(arguments, "--keys", filepath.Join(g.dir, "keys", name))
+	} else if g.options.GatewayHosts != nil {
+		arguments = append(arguments, "--insecure-clients")
 	}
-	gateway := &Gateway{Endpoint: address, HTTP: fmt.Sprint("127.0.0.1:", port+2), group: g, seat: &seat{Replica: FindGateway(address), arguments: arguments}}
+	if g.options.GatewayCommand != nil {
+		arguments = g.options.GatewayCommand(len(g.gateways), arguments)
+	}
+	gateway := &Gateway{Endpoint: address, HTTP: fmt.Sprint(host, ":", port+2), group: g, seat: &seat{Replica: FindGateway(address), arguments: arguments}}
 	gateway.seat.Name, g.gateways = name, append(g.gateways, gateway)
 	return gateway, g.startSeat(gateway.seat)
 }
@@ -92,3 +103,6 @@ func (w *Gateway) Worker() int {
 	_, worker := w.seat.Processes()
 	return worker
 }
+
+// Usage is as for a replica.
+func (w *Gateway) Usage() Usage { return w.seat.processUsage() }

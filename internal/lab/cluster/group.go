@@ -51,6 +51,9 @@ type Options struct {
 	DiskGiB int
 	// Command, if set, turns the command line that would start a replica into the one that does.
 	Command func(seat int, replica Replica, serve []string) []string
+	// GatewayHosts and GatewayCommand are the same for the gateways, in the order in which they are started.
+	GatewayHosts   []string
+	GatewayCommand func(number int, gateway []string) []string
 }
 
 // Group is a running group. Each fault returns the function that undoes it, and
@@ -268,9 +271,8 @@ func (g *Group) Exits() (total int) {
 // Usage returns what a replica takes of its machine.
 func (g *Group) Usage(seat int) Usage {
 	s := g.seats[seat]
-	usage := Usage{Disk: s.diskUsage()}
-	s.each(func(p process) { usage.Memory, usage.CPU = usage.Memory+p.resident, usage.CPU+p.cpu })
-	if s.disk != nil {
+	usage := s.processUsage()
+	if usage.Disk = s.diskUsage(); s.disk != nil {
 		usage.Written, usage.Writes = s.disk.written()
 	}
 	return usage

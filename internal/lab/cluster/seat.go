@@ -61,6 +61,11 @@ func (s *seat) each(do func(process)) {
 	}
 }
 
+func (s *seat) processUsage() (usage Usage) {
+	s.each(func(p process) { usage.Memory, usage.CPU = usage.Memory+p.resident, usage.CPU+p.cpu })
+	return usage
+}
+
 func (g *Group) commandLine(s *seat) []string {
 	if s.arguments != nil {
 		return s.arguments

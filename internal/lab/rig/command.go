@@ -35,6 +35,7 @@ const examples = `  keelhaul-lab measure --side main --side . --runs 3
   keelhaul-lab measure --then '--mix reads' --then 'power-cut --duration 45s'
   keelhaul-lab measure peak --side etcd --side . -- --concurrency 1024
   keelhaul-lab measure --mix fleet --controllers 90000 die power-cut
+  keelhaul-lab measure --mix fleet --gateways 12 --replica-cores 1 die --then gateway-dies
   keelhaul-lab measure --times-peak 3 --then 'stall --times-peak 0.9'
   taskset -c 4-7 keelhaul-lab measure --small --profile follower calm kill power-cut`
 
@@ -94,6 +95,8 @@ func (o *options) bind(f *pflag.FlagSet) {
 	f.IntVar(&o.Replicas, "replicas", 9, "the size of the group")
 	f.IntVar(&o.ReplicaCores, "replica-cores", 0, "cores that each replica has to itself (default 2, or if there are too few, all share them all)")
 	f.IntVar(&o.GroupCores, "group-cores", 0, "cores that all the replicas share, and nothing else; few make a group that a small machine can overload")
+	f.IntVar(&o.Gateways, "gateways", 0, "gateways, which take all the clients; their links to those have no cap or delay")
+	f.IntVar(&o.GatewayCores, "gateway-cores", 1, "cores that each gateway has to itself")
 	f.IntVar(&o.Caps.LinkMbit, "link-mbit", 100, "Mbit that each replica may send, and receive, in a second; 0 is no cap")
 	f.DurationVar(&o.Caps.RoundTrip, "round-trip", 10*time.Millisecond, "between replicas, and between a client and a replica")
 	f.IntVar(&o.Caps.DiskMiB, "disk-mib", 40, "MiB that each replica may read, and write, in a second; 0 is no cap")
@@ -102,7 +105,7 @@ func (o *options) bind(f *pflag.FlagSet) {
 	f.IntVar(&o.Victims, "victims", 0, "replicas that a fault hits (default the largest minority; for wipe-majority, the smallest majority)")
 	f.BoolVar(&o.SpareLeader, "spare-leader", false, "hit only followers; otherwise the leader is among the victims")
 
-	f.StringVar(&o.Profile, "profile", "", "profile the CPU (NAME.pprof) and the garbage (NAME.allocs) of the leader, a follower, or a replica such as r2")
+	f.StringVar(&o.Profile, "profile", "", "profile the CPU (NAME.pprof) and the garbage (NAME.allocs) of the leader, a follower, a replica such as r2, or the last gateway")
 	f.StringVar(&o.Disks, "disks", os.TempDir(), "where the disks' images go; in /dev/shm a sync takes no time")
 	f.StringVar(&o.logs, "logs", "", "where logs, profiles and full reports go (default a new directory in bin/measure)")
 	f.StringVar(&o.json, "json", "", "also write every run's figures to this `FILE`")
@@ -142,11 +145,7 @@ func (o *options) complete(f *pflag.FlagSet, names []string) (err error) {
 	if err != nil {
 		return err
 	}
-	if o.GroupCores > 0 {
-		o.Cores, err = divideForGroup(cores, o.Replicas, o.GroupCores)
-	} else {
-		o.Cores, err = divide(cores, o.Replicas, o.ReplicaCores)
-	}
+	o.Cores, err = o.divide(cores)
 	return err
 }
 
@@ -165,6 +164,11 @@ func (o *options) planOf(scenario string) (plan, error) {
 			return p, fmt.Errorf("--then %q: %w", words, err)
 		}
 		p.Then = append(p.Then, next)
+	}
+	for _, w := range append([]window{p.window}, p.Then...) {
+		if s, _ := findScenario(w.Scenario); p.Gateways < s.gateways {
+			return p, fmt.Errorf("%s needs --gateways, at least %d", s.name, s.gateways)
+		}
 	}
 	return p, nil
 }

@@ -22,9 +22,6 @@ func generatorCommand() *cobra.Command {
 	return command
 }
 
-// entrances are the addresses that controllers are given. The load assumes nothing else of them than a client port.
-func (r *run) entrances() []string { return r.group.Endpoints() }
-
 // generator is a command that has not been started. Of two equal flags, the later wins.
 func (r *run) generator(ctx context.Context, cores []int, nicer int, flags ...string) *exec.Cmd {
 	args := append(pinned(cores, urgency+nicer), fmt.Sprintf("/proc/%d/exe", os.Getpid()), "measure", "bench", "--json", "--cued", "--processes", "1",

@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
+	"github.com/keelhaul/keelhaul/internal/lab/wire"
 )
 
 // plan is one run. The flags say what its fields mean.
@@ -21,6 +22,7 @@ type plan struct {
 	Plain, AllRights         bool
 
 	Replicas, ReplicaCores, GroupCores int
+	Gateways, GatewayCores             int
 	Cores                              cores
 	Caps                               cluster.Caps
 	Settings                           []string
@@ -38,18 +40,20 @@ func (p plan) validate() error {
 		return fmt.Errorf("--size is like 2GB or 200MiB, not %q", p.Size)
 	case !slices.Contains([]int{1, 3, 5, 7, 9}, p.Replicas):
 		return errors.New("--replicas is 1, 3, 5, 7 or 9")
+	case p.Gateways < 0 || p.Gateways > wire.MaxGateways:
+		return fmt.Errorf("--gateways is from 0 to %d", wire.MaxGateways)
 	case p.Victims < 0 || p.Victims > p.Replicas || p.SpareLeader && p.Victims == p.Replicas:
 		return errors.New("--victims is more than there are replicas to hit")
 	case min(p.Controllers, p.Connections) < 1 || p.Connections > p.Controllers:
 		return errors.New("--connections is from 1 to --controllers")
-	case min(p.Caps.LinkMbit, p.Caps.DiskMiB, p.Caps.DiskIOPS, p.ReplicaCores, p.GroupCores) < 0 || p.Caps.RoundTrip < 0:
-		return errors.New("caps and cores are not negative")
+	case min(p.Caps.LinkMbit, p.Caps.DiskMiB, p.Caps.DiskIOPS, p.ReplicaCores, p.GroupCores, p.GatewayCores-1) < 0 || p.Caps.RoundTrip < 0:
+		return errors.New("caps and cores are not negative, and a gateway needs a core")
 	case p.ReplicaCores > 0 && p.GroupCores > 0:
 		return errors.New("give --replica-cores or --group-cores, not both")
 	case p.fleet() && (p.Connections != p.Controllers || p.API != "etcd"):
 		return errors.New("a fleet has a connection for each controller, and uses etcd's API")
-	case p.Profile != "" && p.Profile != "leader" && p.Profile != "follower" && p.seatOf(p.Profile) < 0:
-		return fmt.Errorf("--profile is leader, follower or a replica's name, not %q", p.Profile)
+	case p.Profile != "" && p.Profile != "leader" && p.Profile != "follower" && (p.Profile != "gateway" || p.Gateways == 0) && p.seatOf(p.Profile) < 0:
+		return fmt.Errorf("--profile is leader, follower, a replica's name, or with --gateways gateway, not %q", p.Profile)
 	}
 	return p.window.validate()
 }

@@ -17,6 +17,7 @@ type result struct {
 	// Seconds is the length of the window, or zero if the run did not get that far.
 	Seconds  float64  `json:"seconds"`
 	Replicas []use    `json:"replicas"`
+	Gateways []use    `json:"gateways,omitempty"`
 	Rig      overhead `json:"rig"`
 	// Load is nil for an idle group.
 	Load  *bench.Report `json:"load,omitempty"`
@@ -134,6 +135,7 @@ func bytesIn(u use) float64   { return float64(u.Traffic.In()) }
 func bytesOut(u use) float64  { return float64(u.Traffic.Out()) }
 func diskBytes(u use) float64 { return float64(u.DiskBytes) }
 func fileBytes(u use) float64 { return float64(u.Files) }
+func memory(u use) float64    { return float64(u.Memory) }
 func writes(u use) float64    { return float64(u.DiskWrites) }
 
 func (r result) microsEach(of func(use) float64) float64 { return 1e6 * r.total(of) / r.operations() }

@@ -23,6 +23,9 @@ func (p plan) describe() string {
 	if p.Cores.Pooled {
 		cores = fmt.Sprint("sharing ", len(p.Cores.Replicas[0]), " cores")
 	}
+	if p.Gateways > 0 {
+		cores += fmt.Sprintf(", and %d gateways with %d, whose clients' links have no caps", p.Gateways, p.GatewayCores)
+	}
 	if p.Plain {
 		clients = "plain connections"
 	} else if p.AllRights {
@@ -131,6 +134,10 @@ func (r result) printCosts(line printer) {
 		cores = fmt.Sprintf("; with all else on their cores, %.0f and %.2f", r.microsEach(busy), r.most(busy)/r.Seconds)
 	}
 	line("cpu", "%.1f us/op, and %.2f cores on the busiest replica%s", r.microsEach(cpu), r.most(cpu)/r.Seconds, cores)
+	if g := (result{Replicas: r.Gateways}); len(r.Gateways) > 0 {
+		line("gateway", "%.1f us/op, %.2f cores and %.2f GB on the busiest gateway; with all else on their cores, %.0f and %.2f", 1e6*g.total(cpu)/r.operations(),
+			g.most(cpu)/r.Seconds, g.most(memory)/1e9, 1e6*g.total(busy)/r.operations(), g.most(busy)/r.Seconds)
+	}
 	if r.total(bytesIn) > 0 {
 		each := func(flow func(wire.Traffic) wire.Flow) string {
 			return fmt.Sprintf("%.2f packets %.0f B", r.total(func(u use) float64 { return float64(flow(u.Traffic).Packets) })/r.operations(),
@@ -146,7 +153,7 @@ func (r result) printCosts(line printer) {
 	}
 	line("disk", "%.1f B for a changed byte; at most %.1f MiB/s, %.0f writes/s, %.2f GB of files and %.2f GB of memory", r.amplification(),
 		r.most(diskBytes)/r.Seconds/(1<<20), r.most(writes)/r.Seconds,
-		r.most(fileBytes)/1e9, r.most(func(u use) float64 { return float64(u.Memory) })/1e9)
+		r.most(fileBytes)/1e9, r.most(memory)/1e9)
 	g := r.Load.Generator
 	line("rig", "generator late p99 %v max %v ms, %.0f us/op, its cores %.0f%% busy; wire late p99 %.1f max %.1f ms, %.2f cores; %.1f%% stolen",
 		g.Lateness.P99, g.Lateness.Max, g.PerOperation, 100*r.Rig.LoadBusy, r.Rig.WireLateP99, r.Rig.WireLateMax, r.Rig.WireCores, 100*r.Rig.Stolen)

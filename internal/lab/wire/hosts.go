@@ -37,13 +37,20 @@ func New(replicaCores [][]int, pumps int) (*Wire, error) {
 			"ip netns exec "+name+" sh -c 'echo 1 >/proc/sys/net/ipv4/tcp_orphan_retries'",
 			configure(near, fmt.Sprint(subnet, clientHost), Host(seat)))
 	}
-	if output, err := exec.Command("sh", "-ec", strings.Join(script, "\n")).CombinedOutput(); err != nil {
-		return nil, fmt.Errorf("making the network, with iproute2: %w\n%s", err, output)
+	if err := shell(script...); err != nil {
+		return nil, err
 	}
 	for range pumps {
 		w.pumping.Go(w.pump)
 	}
 	return w, nil
+}
+
+func shell(script ...string) error {
+	if output, err := exec.Command("sh", "-ec", strings.Join(script, "\n")).CombinedOutput(); err != nil {
+		return fmt.Errorf("making the network, with iproute2: %w\n%s", err, output)
+	}
+	return nil
 }
 
 func namespace(seat int) string { return fmt.Sprint("r", seat+1) }

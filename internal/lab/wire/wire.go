@@ -22,7 +22,7 @@ const (
 	burst = 128
 
 	subnet = "192.0.2."
-	// clientHost is the last byte of the clients' address. That of a replica is its seat plus one.
+	// clientHost is the last byte of the clients' address. That of a replica is its seat plus one, and those above are gateways'.
 	clientHost = 100
 )
 
@@ -148,7 +148,7 @@ func (w *Wire) serve(p *port, now time.Duration, scratch *[]*packet) (more bool)
 	p.noteBacklog(more, now)
 
 	for _, each := range p.release(&p.out, now, scratch) {
-		if to := each.destination(); to == clientHost {
+		if to := each.destination(); to >= clientHost {
 			p.deliver(p.clients, each, now)
 		} else {
 			peer := w.ports[to-1]
@@ -174,7 +174,7 @@ func (w *Wire) collect(p *port, from device, into *link, now time.Duration) (mor
 			return false
 		case into == &p.approach && to != 0:
 			p.admit(into, next, new(Flow)) // counted when it reaches the replica's link
-		case to == clientHost:
+		case to >= clientHost:
 			p.admit(into, next, &p.traffic.ToClients)
 		case 0 < to && to <= len(w.ports):
 			p.admit(into, next, &p.traffic.ToPeers)
