@@ -32,6 +32,17 @@ func TestDividingTheCores(t *testing.T) {
 	}
 }
 
+func TestGatewaysHaveCoresOfTheirOwn(t *testing.T) {
+	all := plan{Replicas: 32}.seats()
+	got, err := plan{Replicas: 9, ReplicaCores: 1, Gateways: 12, GatewayCores: 1}.divide(all)
+	if err != nil || len(got.Load) != 11 || len(got.Gateways) != 12 || !slices.Equal(slices.Concat(slices.Concat(got.Replicas...), got.Load, slices.Concat(got.Gateways...)), all) {
+		t.Errorf("%+v, %v", got, err)
+	}
+	if _, err := (plan{Replicas: 1, Gateways: 16, GatewayCores: 2}).divide(all); err == nil {
+		t.Error("the gateways took every core")
+	}
+}
+
 func TestRecoveryCountsFromTheEndOfTheFault(t *testing.T) {
 	for _, c := range []struct {
 		served []int64
