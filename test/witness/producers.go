@@ -2,9 +2,12 @@ package main
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
+
+	"github.com/keelhaul/keelhaul/client"
 )
 
 // producer returns the step of a producer that sends each copy through any of some doors. It alone writes its key, and
@@ -45,6 +48,11 @@ func (c *Call) production() (count, first int64) {
 
 func (c *Call) duplicate() bool { return c.First != 0 || c.Kind == "produce" && len(c.Results) > 1 }
 
+// saysLost reports whether a call was told that the group lacks the latest write that its client knew of.
+func (c *Call) saysLost() bool {
+	return strings.Contains(c.Err, "sequence_lost") || strings.Contains(c.Err, client.ErrSequenceLost.Error())
+}
+
 func (v *verdict) producers() {
 	check := v.check("producers", "a producer's write applies once, and each copy gets the first result, unless an epoch announced its loss")
 	// For each producer, the writes that the group still had at its last answer, from the first.
@@ -53,13 +61,23 @@ func (v *verdict) producers() {
 		Stamp
 	}
 	writes, inDoubt := map[string][]write{}, map[string]bool{}
+	// known is the latest sequence for which a client has had an answer, and missing the writes that a refusal since the last answer has called lost.
+	known, missing := map[[2]string]int64{}, map[string][]write{}
 	for _, c := range v.Calls {
 		if c.Kind != "produce" {
 			continue
 		}
 		key := c.firstKey()
 		if c.Outcome != answered {
-			check.that(!strings.Contains(c.Err, "sequence"), "%v", c)
+			if follows := known[[2]string{c.Client, key}]; c.saysLost() && follows > 0 {
+				missing[key] = slices.DeleteFunc(slices.Clone(writes[key]), func(w write) bool { return w.sequence < follows })
+				epoch := v.epochAfter(c.End)
+				for _, w := range missing[key] {
+					check.that(v.announcedBy(epoch, key, w.Stamp), "no epoch has announced the loss of %v: %v", w, c)
+				}
+			} else {
+				check.that(!strings.Contains(c.Err, "sequence"), "%v", c)
+			}
 			inDoubt[key] = inDoubt[key] || c.Outcome == unknown
 			continue
 		}
@@ -79,7 +97,22 @@ func (v *verdict) producers() {
 			check.that(first == 0 || inDoubt[key] || c.Replica == 0, "a first copy is called a duplicate: %v", c)
 		}
 		writes[key], inDoubt[key] = append(before[:count-1], own), false
+		for _, w := range missing[key] {
+			check.that(!slices.Contains(writes[key], w), "%v was called lost, and still counts: %v", w, c)
+		}
+		known[[2]string{c.Client, key}], missing[key] = c.Arg, nil
 	}
+}
+
+// epochAfter returns the latest epoch that the group can have had at some time.
+func (v *verdict) epochAfter(t Time) int64 {
+	epoch := int64(math.MaxInt64)
+	for _, c := range v.answered {
+		if c.Start >= t && c.Epoch > 0 {
+			epoch = min(epoch, c.Epoch)
+		}
+	}
+	return epoch
 }
 
 // epochOf returns the epoch in which an index was given out.
