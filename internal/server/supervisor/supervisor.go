@@ -7,6 +7,7 @@
 //
 //	the worker crashes or falls silent      the supervisor re-executes itself, then starts a new worker
 //	the worker uses too much memory         the same; each heartbeat says how much memory it needs
+//	the worker's arguments have changed     it exits, before it can pass them on to a new supervisor
 //	the worker outlives the kill            the supervisor says so and waits; one of them has hung up on the worker's clients
 //	the supervisor crashes or falls silent  the worker starts a new supervisor, kills the old one, and exits
 //	the supervisor is killed                the kernel kills the worker

@@ -225,6 +225,28 @@ func TestCrashedSupervisorIsReplaced(t *testing.T) {
 	}
 }
 
+func TestDamagedArgumentsAreNotPassedOn(t *testing.T) {
+	const given = "127.0.0.1:2379"
+	p := newProgram(t)
+	p.Args = append(p.Args, given)
+	worker, _ := p.start().worker(1)
+	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", worker))
+	p.must(err)
+	const argumentsEnd = 46 // counted from the state
+	end, _ := strconv.ParseInt(strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))[argumentsEnd], 10, 64)
+	memory, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", worker), os.O_WRONLY, 0)
+	if err != nil {
+		t.Skip("this user may not write another process's memory: ", err)
+	}
+	defer memory.Close()
+	_, err = memory.WriteAt([]byte("8"), end-2)
+	p.must(err)
+	next, _ := p.worker(2)
+	if line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", next)); !bytes.Contains(line, []byte(given)) {
+		t.Fatalf("the next worker has %q", line)
+	}
+}
+
 func TestPauseReplacesNobody(t *testing.T) {
 	for name, sign := range map[string]int{"both": -1, "supervisor": 1} {
 		t.Run(name, func(t *testing.T) {

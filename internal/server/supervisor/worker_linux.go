@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -20,16 +22,25 @@ func runWorker(work Work) int {
 	syscall.CloseOnExec(workerSocket)
 	syscall.CloseOnExec(workerCrashPipe)
 	stop := make(chan os.Signal, 2)
-	go watchSupervisor(stop)
+	var arguments []string
+	for _, argument := range os.Args {
+		arguments = append(arguments, strings.Clone(argument))
+	}
+	go watchSupervisor(stop, arguments)
 	return perform(work, stop, func(needs uint64) { send(workerSocket, binary.NativeEndian.AppendUint64(nil, needs)...) })
 }
 
-func watchSupervisor(stop chan<- os.Signal) {
+// watchSupervisor also holds the arguments to a copy, since a new supervisor would keep any damage to them for good.
+func watchSupervisor(stop chan<- os.Signal, arguments []string) {
 	var buffer [256]byte
 	// A corrupt count wraps around instead of triggering at once, because a false alarm costs a
 	// restart.
 	for silence := uint(0); ; silence = (silence + 1) % (silenceTicks + 1) {
 		time.Sleep(tick)
+		if !slices.Equal(os.Args, arguments) {
+			slog.Error("the worker's command line has been damaged")
+			os.Exit(exitFailed)
+		}
 		heard := receive(workerSocket, buffer[:])
 		if bytes.IndexByte(heard, stopRequest) >= 0 {
 			stop <- syscall.SIGTERM
