@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/config"
 )
 
 // process is what /proc/PID/stat says.
@@ -72,6 +74,12 @@ func program(pid int) string {
 	return path
 }
 
+// network names a process's network namespace, each of which has a loopback of its own.
+func network(process string) string {
+	name, _ := os.Readlink("/proc/" + process + "/ns/net")
+	return name
+}
+
 func arguments(pid int) []string {
 	line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
 	return strings.Split(strings.ReplaceAll(string(line), "--config=", "--config\x00"), "\x00")
@@ -81,7 +89,8 @@ func (r Replica) servedBy(pid int) bool {
 	args := arguments(pid)
 	if r.gateway != "" {
 		at := slices.Index(args, "--listen")
-		return slices.Contains(args, "gateway") && at >= 0 && at+1 < len(args) && args[at+1] == r.gateway
+		return slices.Contains(args, "gateway") && at >= 0 && at+1 < len(args) && args[at+1] == r.gateway &&
+			(!config.IsLoopback(r.gateway) || network(strconv.Itoa(pid)) == network("self"))
 	}
 	at := slices.Index(args, "--config")
 	if at < 0 || at+1 == len(args) || !slices.Contains(args, "serve") {
