@@ -38,6 +38,26 @@ func TestEtcdctl(t *testing.T) {
 	}
 }
 
+func TestEtcdctlThroughGateways(t *testing.T) {
+	up := exec.Command(keelhaul, "up", "--replicas", "3", "--gateways", "2")
+	up.Dir = t.TempDir()
+	start(t, up).awaitSaying(t, "The group is serving")
+	t.Setenv("ETCDCTL_ENDPOINTS", "127.0.0.1:2579,127.0.0.1:2589")
+
+	e := etcdctl{t, "../../bin/etcdctl"}
+	e.keys()
+	e.leases()
+	e.queue("lock")
+	e.queue("elect", "candidate")
+	e.says(`^(\w+, started, gateway-\d, .*\n?){2}$`, "member", "list")
+	e.says(`^(.*:25[78]9 is healthy.*\n?){2}$`, "endpoint", "health", "--cluster")
+	if status := e.says(`^(http.*\n?){2}$`, "endpoint", "status", "--cluster"); strings.Count(status, "true") != 1 {
+		t.Errorf("not exactly one leader:\n%s", status)
+	}
+	t.Setenv("ETCDCTL_ENDPOINTS", "127.0.0.1:2579") // a snapshot takes only one
+	e.snapshot()
+}
+
 type etcdctl struct {
 	t       *testing.T
 	program string
