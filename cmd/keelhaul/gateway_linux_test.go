@@ -103,6 +103,7 @@ func TestGatewaysAsProcesses(t *testing.T) {
 			"it does not speak TLS":            {"--endpoints", at(2), "--keys", own},
 			"it is gw2, and not a replica":     {"--endpoints", at(210), "--keys", own},
 			"connection refused":               {"--endpoints", at(50), "--keys", own},
+			"perhaps the one for its peers":    {"--endpoints", at(1), "--keys", own},
 		} {
 			port += 10
 			s.start(append([]string{"gateway", "--listen", at(port)}, flags...)...)

@@ -60,7 +60,7 @@ func adviceFor(err error) string {
 		{client.ErrCertificate, "Nothing was changed. Check --cacert, --cert and --key, the endpoints' host names, and this machine's clock."},
 		{client.ErrOtherGroup, "Nothing was changed. Give the endpoints of one group. If it has been rebuilt, run the command again."},
 		{client.ErrRevoked, `Get a new one with "keelhaul cert issue", where the group was made.`},
-		{client.ErrDenied, `"keelhaul cert list" and "keelhaul role list", where the group was made, show each client's rights.`},
+		{client.ErrDenied, `"keelhaul cert list" and "keelhaul role list", where the group was made, show each client's rights. Behind a gateway, it also needs the gateway's.`},
 		{client.ErrLeaseNotFound, `It has run out, been revoked, or is another client's. Make another with "keelhaul lease grant".`},
 		{client.ErrCompacted, "History is trimmed as it grows. Read the keys as they are now, and go on from there."},
 		{client.ErrFutureRevision, `"keelhaul epochs" shows the latest index.`},

@@ -97,8 +97,12 @@ func (o *topOptions) run(r *run) error {
 	if len(j.Counted) == 0 {
 		return client.ErrUnavailable
 	}
-	return r.print(j, "%.1f requests/s and %.1f writes/s over %v, at %d of %d replicas\n\n%s\n\n%s",
-		j.Total.Requests, j.Total.Writes, o.duration, len(j.Counted), len(members), usageTable("CLIENT", j.Clients), usageTable("PREFIX", j.Prefixes))
+	counters := "replicas"
+	if strings.HasPrefix(members[0].Name, "gateway-") {
+		counters = "gateways; a replica's address gives the whole group's"
+	}
+	return r.print(j, "%.1f requests/s and %.1f writes/s over %v, at %d of %d %s\n\n%s\n\n%s",
+		j.Total.Requests, j.Total.Writes, o.duration, len(j.Counted), len(members), counters, usageTable("CLIENT", j.Clients), usageTable("PREFIX", j.Prefixes))
 }
 
 func (o *topOptions) rate(u *pb.Usage) usageJSON {

@@ -93,6 +93,10 @@ func (c *cabinet) names(t *testing.T) {
 	eventually(t, func(context.Context) error {
 		return says(errors.New(must(c.admin.output("top", "--for", "300ms"))), "rtu-12-a")
 	})
+	guarded := c.behind("gw-room").identity("client")
+	eventually(t, func(context.Context) error {
+		return says(errors.New(must(guarded.output("top", "--for", "10ms"))), "at 1 of 1 gateways")
+	})
 }
 
 func (c *cabinet) otherName(t *testing.T) {

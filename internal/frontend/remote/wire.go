@@ -148,6 +148,8 @@ func (b *Backend) explain(err error) error {
 		text = "it is of another group than the one that issued this gateway's keys"
 	case has("first record does not look like a TLS handshake"):
 		text = "it does not speak TLS: it is not a replica's client port, or its group serves plain text and needs no --keys"
+	case has("no application protocol"):
+		text = "it is not a replica's client port, but perhaps the one for its peers"
 	case has("server preface") && b.config.TLS == nil:
 		text = "it does not speak gRPC in plain text: it is not a replica's client port, or its group needs --keys"
 	default:
