@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"math/rand/v2"
+	"net"
 	"runtime"
 	"strings"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/listener"
 	"github.com/keelhaul/keelhaul/internal/frontend/rpc"
 	"github.com/keelhaul/keelhaul/internal/frontend/watch"
@@ -159,5 +161,25 @@ func TestEventThatChangesAsItIsEncodedOnTheLoopIsNotDelivered(t *testing.T) {
 				t.Error(name, size, err)
 			}
 		}
+	}
+}
+
+// All watchers are sent an event at once. If each then took more of connection_memory, a full replica would evict some.
+func TestALargeEventTakesNoRoomFromConnections(t *testing.T) {
+	b, controller := newBackend(t), access.New(access.Config{})
+	broker := watch.NewBroker(b)
+	defer broker.Close()
+	s, socket, whileEncoding := New(b, broker), must(net.Listen("tcp", "127.0.0.1:0")), make(chan int64, 2)
+	spy := damager{s, func(*quickWatch, *watch.Response, []byte) { whileEncoding <- controller.Held().Standing }}
+	port := listener.New(listener.Config{Backend: b, APIs: []listener.API{spy}, Access: controller})
+	defer port.Close()
+	go port.Serve(socket)
+	stream := watchOn(t.Context(), pb.NewWatchClient(dial(t, socket.Addr().String(), insecure.NewCredentials())), []byte("a"))
+	for _, size := range []int{100, 100 << 10} {
+		must(s.Put(t.Context(), putOf(size)))
+		must(stream.Recv())
+	}
+	if small, large := <-whileEncoding, <-whileEncoding; small == 0 || large > small {
+		t.Errorf("the connection is charged %d bytes with a small event, and %d with a large one", small, large)
 	}
 }

@@ -12,11 +12,19 @@ type Errand[Result any] struct{ result atomic.Pointer[Result] }
 
 // Run starts an errand, whose end wakes the call. The handler must not finish before that.
 func Run[Result any](c *Call, work func() Result) *Errand[Result] {
-	e := new(Errand[Result])
 	c.Caller().Occupy(routineBytes)
+	return Compute(c, func() Result {
+		defer c.Caller().Occupy(-routineBytes)
+		return work()
+	})
+}
+
+// Compute is Run for work that never waits, on a reply whose reservation covers the goroutine too. It takes
+// no standing memory, or one reply to each client of a full port would have some of them evicted.
+func Compute[Result any](c *Call, work func() Result) *Errand[Result] {
+	e := new(Errand[Result])
 	go func() {
 		result := work()
-		c.Caller().Occupy(-routineBytes)
 		e.result.Store(&result)
 		c.Wake()
 	}()

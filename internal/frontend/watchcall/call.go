@@ -164,7 +164,7 @@ func (h *handler) send() {
 			return true
 		}))
 	default:
-		h.encoding = rpc.Run(h.call, func() (e encoded) {
+		h.encoding = rpc.Compute(h.call, func() (e encoded) {
 			size := 0
 			e.err = h.encode(parcel, rpc.NewBuffer, func(message []byte, intact func() bool) bool {
 				e.messages, size = append(e.messages, rpc.Seal(message, intact)), size+len(message)
