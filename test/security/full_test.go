@@ -1,10 +1,8 @@
 package security
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -16,16 +14,13 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/keelhaul/keelhaul/client"
-	"github.com/keelhaul/keelhaul/internal/config"
 )
 
 func TestAFullReplicaKeepsItsClientsAndItsWorker(t *testing.T) {
 	for _, secure := range []bool{false, true} {
 		t.Run(fmt.Sprint("TLS ", secure), func(t *testing.T) {
 			g := startGroup(t, 1, secure)
-			restart, path := g.Kill(0), config.Path(g.Dir(), 0)
-			os.WriteFile(path, bytes.Replace(must(os.ReadFile(path)), []byte(`connection_memory = "2GiB"`), []byte(`connection_memory = "16MiB"`), 1), 0o644)
-			restart()
+			g.setConnectionMemory("16MiB")
 			g.awaitServing()
 			late, dial := client.Config{Endpoints: g.Endpoints(), Timeout: 3 * time.Second}, g.dialPlain
 			if secure {

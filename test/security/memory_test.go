@@ -2,7 +2,6 @@ package security
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"encoding/json"
 	"flag"
@@ -24,7 +23,7 @@ import (
 
 var (
 	attackFor = flag.Duration("attack", time.Second, "how long each attack on memory lasts")
-	full      = flag.Bool("full", false, "attack with the default connection_memory, and more tiny keys")
+	full      = flag.Bool("full", false, "attack with a connection_memory of 1 GiB, and more tiny keys")
 )
 
 // fill stores 80 MiB in large values, and very many tiny keys.
@@ -65,17 +64,26 @@ func (g *group) stateMiB() int {
 	return status.Bytes >> 20
 }
 
+// setConnectionMemory restarts the first replica with another limit.
+func (g *group) setConnectionMemory(size string) {
+	restart, path := g.Kill(0), config.Path(g.Dir(), 0)
+	text, line := must(os.ReadFile(path)), regexp.MustCompile(`(?m)^connection_memory = .*`)
+	if !line.Match(text) {
+		g.t.Fatal("the configuration has no connection_memory")
+	}
+	os.WriteFile(path, line.ReplaceAll(text, fmt.Appendf(nil, "connection_memory = %q", size)), 0o644)
+	restart()
+}
+
 // Under each attack the replica must stay within its bound, without a restart, and go on serving a client on another host.
 func TestMemoryUnderAttack(t *testing.T) {
 	g := startGroup(t, 1, false)
-	// A small connection_memory must fit in the usual bound. The default does not, and comes on top.
-	spare := 512 + 2048
-	if !*full {
-		spare = 512
-		restart, path := g.Kill(0), config.Path(g.Dir(), 0)
-		os.WriteFile(path, bytes.Replace(must(os.ReadFile(path)), []byte(`connection_memory = "2GiB"`), []byte(`connection_memory = "64MiB"`), 1), 0o644)
-		restart()
+	// A small connection_memory must fit in the usual bound. A large one does not, and comes on top.
+	room, spare := "64MiB", 512
+	if *full {
+		room, spare = "1GiB", 512+1024
 	}
+	g.setConnectionMemory(room)
 	honest := must(client.New(client.Config{Endpoints: g.Endpoints(), Timeout: patience / 4}))
 	defer honest.Close()
 	fill(t, honest)
@@ -133,7 +141,7 @@ func TestKnownBugClientsCanPassTheBoundOnMemory(t *testing.T) {
 	var attackers sync.WaitGroup
 	defer attackers.Wait()
 	defer stop()
-	idleStreams := attack{connections: 4, do: calls(16_000, watchPath, nil, false)}
+	idleStreams := attack{connections: 16, do: calls(16_000, watchPath, nil, false)}
 	for range idleStreams.connections {
 		attackers.Go(func() { idleStreams.persist(ctx, g.Endpoints()[0]) })
 	}
