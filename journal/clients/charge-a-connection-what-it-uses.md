@@ -35,6 +35,18 @@ One replica held 18,700 controllers of the mix `fleet`, each with its own rights
 
 With the 3.5 GB that a state of 2 GB may take, that is 5.6 GB. The default is full at about 49,700 controllers.
 
+## Since a watcher has no goroutine
+
+A controller of `fleet` is charged 27.2 KB, measured with 9,000. A tester asked whether the default could go back to 1 GiB, and kept it at 2.
+
+| `connection_memory` | controllers at rest | if all open their watches at once, at 16 KiB more each | hostile clients' worst, with a state that takes 3.5 GB |
+| --- | --- | --- | --- |
+| 1 GiB | 37,000 | 24,600 | 5.1 GB |
+| 1.5 GiB | 55,500 | 36,900 | 5.9 GB |
+| 2 GiB | 74,000 | 49,200 | 6.7 GB |
+
+The table is worked out. All do open their watches at once after an outage of over a second, and beyond that column some may be evicted. Only 2 GiB holds 40,000 through that, and it fits in 8 GB.
+
 ## What it costs
 
 Hostile clients can now hold twice as much, so a small machine needs a lower `connection_memory`. A client with a certificate can still make TLS keep up to 64 KB, uncharged, with an unfinished message after its handshake.
