@@ -16,6 +16,18 @@ import (
 // latecomers is by how much an endpoint may be slower than the first, and still count.
 const latecomers = 500 * time.Millisecond
 
+// parseGroup returns an id as replicas write it, or "" for none.
+func parseGroup(text string) (string, error) {
+	if text = strings.TrimSpace(text); text == "" {
+		return "", nil
+	}
+	id, err := strconv.ParseUint(text, 16, 64)
+	if err != nil || len(text) > 16 {
+		return "", fmt.Errorf("keelhaul: group %q is not an id of up to 16 hexadecimal digits", text)
+	}
+	return strconv.FormatUint(id, 16), nil
+}
+
 // A census finds the group that most endpoints belong to. A replica speaks for its fellows, so the first is
 // usually enough, and no other connection is made.
 type census struct {

@@ -21,8 +21,12 @@ type Config struct {
 	// Endpoints are the replicas' client addresses, as host:port or as URLs.
 	// List them all: the client fails over among these. Once the group's members
 	// have changed, it also learns their addresses from the replica that answers.
-	// It belongs to the group that most of them are of when it first connects.
 	Endpoints []string
+
+	// Group is the group's id in hexadecimal, as `keelhaul init` prints it. The
+	// client then uses no other. Without it, the client belongs to the group that
+	// most endpoints are of when it first connects, among those that TLS trusts.
+	Group string
 
 	// OnlyEndpoints keeps the client from learning addresses, which spares it
 	// attempts at those that it cannot reach. It is off so that a client outlives
@@ -98,6 +102,10 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	group, err := parseGroup(config.Group)
+	if err != nil {
+		return nil, err
+	}
 	if secure && config.TLS == nil {
 		config.TLS = &tls.Config{MinVersion: tls.VersionTLS13}
 	}
@@ -108,7 +116,7 @@ func New(config Config) (*Client, error) {
 		c.dials = newDials() // An address may mean anything to it.
 	}
 	c.tlsSessions = tls.NewLRUClientSessionCache(keptSessions)
-	c.shortcuts = shortcuts{c}
+	c.shortcuts, c.witness.group = shortcuts{c}, group
 	c.hedge.minDelay, c.hedge.waits.doubt = config.HedgeAfter, firstPatience
 	c.life, c.end = context.WithCancel(context.Background())
 	return c, nil

@@ -51,7 +51,7 @@ var (
 	// ErrTooManyWatches means that the client's name or host has as many watches as a replica allows.
 	ErrTooManyWatches = errors.New("keelhaul: too many watches")
 	// ErrOtherGroup means that the endpoints are of different groups, none of which has most of them, or that most
-	// are no longer of the one that the client met first. Stamps mean nothing in another, so go on with a new Client.
+	// are not of the one that the client was given or met first. Stamps mean nothing in another, so go on with a new Client.
 	ErrOtherGroup = errors.New("keelhaul: endpoints belong to another group")
 	// ErrCertificate means that most endpoints refuse the client's certificate, or show one that it does not
 	// trust. A call ends with it when its time is up, having changed nothing. Later calls try again.

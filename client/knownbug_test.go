@@ -41,9 +41,9 @@ func TestKnownBugAClientWhoseFirstAnswerWasSlowStaysAtASlowHome(t *testing.T) {
 	})
 }
 
-func TestKnownBugANewClientJoinsAStrangerWhileItsGroupIsOutOfReach(t *testing.T) {
+func TestKnownBugANewClientThatIsNotGivenItsGroupCanJoinAStranger(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, ours *nativetest.Group) {
-		c, theirs := connectWithAStranger(t, ours)
+		c, theirs := connectWithAStranger(t, ours, "")
 		ours.Set(faults{Paused: true})
 		do(t, c, Get("k"))
 		ours.Set(faults{})

@@ -9,7 +9,7 @@ import (
 
 // witness is what the client can testify to about its group.
 type witness struct {
-	// group is the id of the group that most endpoints belonged to when it first reached one.
+	// group is the id that it was given, or of the group that most endpoints belonged to when it first reached one.
 	group  string
 	newest Stamp
 	// epochSeen is when the newest epoch was first seen. It opened no later.
@@ -77,7 +77,7 @@ func (c *Client) announce(told Stamp) {
 	}
 }
 
-// Group returns the id of the group that the client has met, or zero before it has.
+// Group returns the id of the client's group, or zero before it knows.
 func (c *Client) Group() uint64 {
 	c.mutex.Lock()
 	defer c.unlock()
@@ -91,13 +91,13 @@ func (c *Client) checkGroup(from *replica, group string) error {
 	defer c.unlock()
 	if group != c.witness.group {
 		from.foreign = time.Now()
-		return fmt.Errorf("it belongs to group %s, and another endpoint to group %s", group, c.witness.group)
+		return fmt.Errorf("it belongs to group %s, and the client to group %s", group, c.witness.group)
 	}
 	c.replicas.admitted()
 	return nil
 }
 
-// metStranger counts an endpoint of another authority as another group's, once the client has met its own.
+// metStranger counts an endpoint of another authority as another group's, once the client knows its own.
 func (c *Client) metStranger(at *replica) {
 	c.mutex.Lock()
 	defer c.unlock()

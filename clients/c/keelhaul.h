@@ -58,7 +58,7 @@ bool kh_may_have_lost(const kh_epoch_change *change, const char *key, kh_stamp w
 /* Any field may be left zero. */
 typedef struct {
     /* Every replica's host:port, with commas. Without them, $KEELHAUL_ENDPOINTS, $KEELHAUL_CACERT, $KEELHAUL_CERT and
-     * $KEELHAUL_KEY fill in the first four fields. */
+     * $KEELHAUL_KEY fill in the first four fields, and $KEELHAUL_GROUP the last. */
     const char *endpoints;
     /* PEM files: the certificate of the group's authority, the client's, and its key. With none, it is plain text. */
     const char *ca, *cert, *key;
@@ -69,6 +69,9 @@ typedef struct {
     /* Called shortly after the first reply from a new epoch. */
     void (*on_epoch)(void *arg, const kh_epoch_change *change);
     void *arg;
+    /* The group's id, as `keelhaul init` prints it. The client then uses no other. Without it, the client belongs to
+     * the group that most endpoints are of, among those that TLS trusts. */
+    const char *group;
 } kh_config;
 
 /* Makes a client, which connects when it is first used. On failure it returns NULL, and says why in `error`. */
@@ -85,7 +88,7 @@ const char *kh_error(const kh_client *client);
 
 /* Why the last call was refused, such as "denied", "fenced" or "lease_ended". Empty if it was not. It is "certificate"
  * if most endpoints and the client cannot agree on TLS certificates, and "other_group" if the endpoints are of
- * different groups, or most are no longer of the one that the client met first. */
+ * different groups, or most are not of the one that the client was given or met first. */
 const char *kh_refusal(const kh_client *client);
 
 /* The newest stamp that the client has seen. */

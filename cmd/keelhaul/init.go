@@ -86,6 +86,7 @@ func describeGroup(out io.Writer, dir string, configs []*config.Config) error {
 	for seat, c := range configs {
 		fmt.Fprintf(table, "%s\t%s\tkeelhaul serve --config %s\n", c.Name, c.ClientURL(seat), config.Path(dir, seat))
 	}
+	fmt.Fprintf(table, "\nA client with KEELHAUL_GROUP=%s uses no other group.\n", configs[0].GroupName())
 	if slices.ContainsFunc(configs, (*config.Config).ClientsNeedTLS) {
 		fmt.Fprintf(table, "\nClients need TLS: ca.crt, client.crt and client.key in %s give all rights.\n\"keelhaul cert issue\" makes certificates with fewer.\n", config.ClientKeys(dir))
 	}

@@ -58,7 +58,7 @@ func adviceFor(err error) string {
 		{backup.ErrDamaged, "Nothing was changed. Use another copy, or an earlier backup."},
 		{client.ErrUnavailable, `Nothing was changed. Check --endpoints and the TLS flags, and look at the group with "keelhaul status"; "keelhaul up" starts a local one.`},
 		{client.ErrCertificate, "Nothing was changed. Check --cacert, --cert and --key, the endpoints' host names, and this machine's clock."},
-		{client.ErrOtherGroup, "Nothing was changed. Give the endpoints of one group. If it has been rebuilt, run the command again."},
+		{client.ErrOtherGroup, "Nothing was changed. Give the endpoints of one group, and check --group or $KEELHAUL_GROUP. If it has been rebuilt, run the command again."},
 		{client.ErrRevoked, `Get a new one with "keelhaul cert issue", where the group was made.`},
 		{client.ErrDenied, `"keelhaul cert list" and "keelhaul role list", where the group was made, show each client's rights. Behind a gateway, it also needs the gateway's.`},
 		{client.ErrLeaseNotFound, `It has run out, been revoked, or is another client's. Make another with "keelhaul lease grant".`},

@@ -36,6 +36,7 @@ type run struct {
 	args    []string
 
 	endpoints         []string
+	group             string
 	cacert, cert, key string
 	timeout           time.Duration
 	json              bool
@@ -46,6 +47,7 @@ func connected(command *cobra.Command, action func(*run) error) *cobra.Command {
 	r := &run{command: command}
 	flags := command.Flags()
 	flags.StringSliceVar(&r.endpoints, "endpoints", nil, "the replicas' client addresses (default: $KEELHAUL_ENDPOINTS, or the nine that \"keelhaul up\" starts)")
+	flags.StringVar(&r.group, "group", os.Getenv("KEELHAUL_GROUP"), "use only the group with this id, which \"keelhaul status --json\" shows ($KEELHAUL_GROUP)")
 	flags.StringVar(&r.cacert, "cacert", os.Getenv("KEELHAUL_CACERT"), "use TLS, and trust this authority's certificate ($KEELHAUL_CACERT)")
 	flags.StringVar(&r.cert, "cert", os.Getenv("KEELHAUL_CERT"), "the client's certificate ($KEELHAUL_CERT)")
 	flags.StringVar(&r.key, "key", os.Getenv("KEELHAUL_KEY"), "the client's private key ($KEELHAUL_KEY)")
@@ -75,7 +77,7 @@ func connected(command *cobra.Command, action func(*run) error) *cobra.Command {
 }
 
 func (r *run) connect() (err error) {
-	config := client.Config{Endpoints: r.endpoints, Timeout: r.timeout}
+	config := client.Config{Endpoints: r.endpoints, Group: r.group, Timeout: r.timeout}
 	if len(config.Endpoints) == 0 {
 		config.Endpoints = defaultEndpoints()
 	}

@@ -62,6 +62,14 @@ func expect(t *testing.T, line, pattern string) string {
 	return got
 }
 
+func TestACommandUsesOnlyTheGroupThatItIsGiven(t *testing.T) {
+	id := startGroup(t).Group().ID
+	t.Setenv("KEELHAUL_GROUP", fmt.Sprintf("%016x", id+1))
+	expect(t, "put k v --timeout 1s", "error: .*group.*")
+	expect(t, "put k v --group north", "error: .*not an id.*")
+	expect(t, fmt.Sprintf("add k 1 --group %016x", id), "1")
+}
+
 func TestAWatchAfterZeroBeginsWithTheFirstChange(t *testing.T) {
 	startGroup(t)
 	expect(t, "put k first", "OK.*")

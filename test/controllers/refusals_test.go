@@ -3,6 +3,7 @@
 package controllers
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -107,6 +108,44 @@ func TestANewClientBelongsToTheGroupOfMostEndpoints(t *testing.T) {
 			c := s.drive(s.environment("client", s.network.endpoints[:2]), patience)
 			c.want("put k v", "refused other_group")
 			c.kill()
+		}
+	})
+}
+
+// With TLS the authority's certificate says which group is meant. In plain text it takes the id.
+func TestANewClientThatKnowsItsGroupJoinsNoStranger(t *testing.T) {
+	for name, secure := range map[string]bool{"by its id": false, "by its authority": true} {
+		t.Run(name, func(t *testing.T) {
+			stage(t, secure, func(s *scene, _ *driver) {
+				strangers, environment := startGroup(s.T, 1, secure), s.environment("client", s.network.endpoints)
+				if s.put("k", "ours"); !secure {
+					environment = append(environment, fmt.Sprintf("KEELHAUL_GROUP=%016X\r", s.operator.Group()))
+				}
+				s.network.lead(strangers.Endpoints()[0], 0)
+				s.network.lead("", 1, 2)
+				c := s.drive(environment, 3*time.Second)
+				c.want("get k", "unavailable")
+				if c.want("put k v", "unavailable", "unknown"); strangers.value("k") != "" {
+					s.Error("it wrote to the stranger")
+				}
+				s.network.lead(s.Endpoints()[0], 1, 2)
+				c.comesTo("get k", "ours")
+			})
+		})
+	}
+}
+
+func TestAGroupsIdIsChecked(t *testing.T) {
+	play(t, func(s *scene, _ *driver) {
+		s.put("k", "v")
+		with := func(id string) []string { return append(s.environment("client", s.Endpoints()), "KEELHAUL_GROUP="+id) }
+		s.drive(with(fmt.Sprintf("%x", s.operator.Group()+1)), 2*time.Second).comesTo("get k", "refused other_group")
+		for _, id := range []string{"north", "0x1f", "1 2", strings.Repeat("0", 17)} {
+			program := exec.Command(filepath.Join(built, s.language, "driver"), "rtu", "1000")
+			program.Env = with(id)
+			if said, err := program.CombinedOutput(); err == nil || !strings.Contains(string(said), "is not an id") {
+				s.Errorf("with %q: %v: %s", id, err, said)
+			}
 		}
 	})
 }

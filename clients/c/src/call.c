@@ -306,7 +306,7 @@ static void take_reply(struct call *call) {
     const cJSON *reply = call->reply;
     const char *message = khi_text(reply, "message");
     if (khi_is(reply, "error", "other_group")) {
-        fail_attempt(call, OTHER_GROUP, "it belongs to another group than the one that this client met first");
+        fail_attempt(call, OTHER_GROUP, "it belongs to another group than this client");
         return;
     }
     if (declined(reply)) {

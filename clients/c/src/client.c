@@ -118,6 +118,7 @@ static bool configure(kh_client *client, const kh_config *config, char *error) {
     client->last_wait = KH_FOREVER;
     return khi_take_files(client, config, error) &&
            khi_take_endpoints(client, given ? config->endpoints : getenv("KEELHAUL_ENDPOINTS"), error) &&
+           khi_take_group(client, given || config->group ? config->group : getenv("KEELHAUL_GROUP"), error) &&
            (!config->producer || (client->producer = strdup(config->producer))) &&
            (!config->on_epoch || khi_announce_epochs(client, config)) && khi_open_transfers(client);
 }

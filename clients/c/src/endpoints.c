@@ -54,6 +54,24 @@ bool khi_take_endpoints(kh_client *client, const char *endpoints, char *error) {
     return ok && client->endpoints > 0;
 }
 
+/* ---- The group that is given ---- */
+
+bool khi_take_group(kh_client *client, const char *group, char *error) {
+    static const char spaces[] = " \t\r\n";
+    char id[17];
+    const char *start = group ? group + strspn(group, spaces) : "";
+    size_t digits = strspn(start, "0123456789abcdefABCDEF");
+    if (!*start)
+        return true;
+    if (digits >= sizeof id || start[digits + strspn(start + digits, spaces)]) {
+        snprintf(error, KH_ERROR_SIZE, "group \"%s\" is not an id of up to 16 hexadecimal digits", group);
+        return false;
+    }
+    snprintf(id, sizeof id, "%llx", strtoull(start, NULL, 16)); /* as replicas write it */
+    khi_keep_header(&client->group, "Keelhaul-Group", id);
+    return client->group != NULL;
+}
+
 /* ---- The group that most of them belong to. A replica speaks for its fellows, so one is usually enough. ---- */
 
 struct probe {

@@ -172,6 +172,7 @@ bool khi_move_on(struct call *call, size_t endpoint, enum failure failure);
 /* endpoints.c */
 
 bool khi_take_endpoints(kh_client *client, const char *endpoints, char *error);
+bool khi_take_group(kh_client *client, const char *group, char *error);
 /* Goes on finding out which group the client belongs to. Returns whether calls may be sent. */
 bool khi_find_group(kh_client *client);
 bool khi_take_answer(struct call *probe, const char *group, const char *members);

@@ -36,6 +36,7 @@ class Client:
         ca: File | None = None,
         cert: File | None = None,
         key: File | None = None,
+        group: str | None = None,
         producer: str | None = None,
         timeout: float = 10,
         on_epoch: Callable[[EpochChange], object] | None = None,
@@ -44,10 +45,12 @@ class Client:
 
         Args:
             endpoints: Every replica's host:port, in a list or with commas. Without them, $KEELHAUL_ENDPOINTS,
-                $KEELHAUL_CACERT, $KEELHAUL_CERT and $KEELHAUL_KEY fill in the first four arguments.
+                $KEELHAUL_CACERT, $KEELHAUL_CERT, $KEELHAUL_KEY and $KEELHAUL_GROUP fill in the first five arguments.
             ca: The certificate of the group's authority. With none of the three files, connections are plain text.
             cert: The client's certificate.
             key: Its private key.
+            group: The group's id, as `keelhaul init` prints it. The client then uses no other. Without it, the client
+                belongs to the group that most endpoints are of, among those that TLS trusts.
             producer: The name under which the group remembers this controller's latest sequence.
             timeout: Seconds after which a call gives up.
             on_epoch: Called shortly after the first reply from a new epoch. It may use the client.
@@ -58,7 +61,8 @@ class Client:
             ca = ca or os.environ.get("KEELHAUL_CACERT")
             cert = cert or os.environ.get("KEELHAUL_CERT")
             key = key or os.environ.get("KEELHAUL_KEY")
-        self._transport = Transport(endpoints, Credentials(ca or None, cert or None, key or None), timeout)
+            group = group or os.environ.get("KEELHAUL_GROUP")
+        self._transport = Transport(endpoints, group or "", Credentials(ca or None, cert or None, key or None), timeout)
         self._producer = producer
         self._known_sequence = 0
         # A program may ask for its sequence and not go back, so this holds until a write goes back, or is refused.

@@ -35,6 +35,13 @@ def _address_of(endpoint: str) -> str:
     return url.netloc
 
 
+def group_of(text: str) -> str:
+    """Return an id as replicas write it."""
+    if not re.fullmatch("[0-9a-fA-F]{1,16}", text):
+        raise ValueError(f"group {text!r} is not an id of up to 16 hexadecimal digits")
+    return f"{int(text, 16):x}"
+
+
 @dataclass(frozen=True)
 class Answer:
     group: str

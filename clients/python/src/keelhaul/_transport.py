@@ -20,7 +20,7 @@ from contextlib import suppress
 from http.client import HTTPConnection, HTTPException, HTTPResponse
 
 from ._background import Inheritable, event_like, now, start, wait
-from ._endpoints import Answer, Census, addresses_of
+from ._endpoints import Answer, Census, addresses_of, group_of
 from ._errors import Refused, Unavailable, UnknownOutcome
 from ._route import TROUBLES, Busy, Damaged, Declined, Pace, Route, ShutOut
 from ._tls import Credentials, SecureConnection, explained
@@ -65,7 +65,7 @@ class Request:
 
 
 class Transport(Inheritable):
-    def __init__(self, endpoints: str | Sequence[str], credentials: Credentials, timeout: float) -> None:
+    def __init__(self, endpoints: str | Sequence[str], group: str, credentials: Credentials, timeout: float) -> None:
         addresses = addresses_of(endpoints)
         if not addresses or not timeout > 0:
             raise ValueError("a client needs an endpoint, and a timeout above zero")
@@ -86,6 +86,8 @@ class Transport(Inheritable):
         self._idle: list[HTTPConnection] = []  # all to home
         self._used: weakref.WeakSet[socket.socket] = weakref.WeakSet()
         self._witness: dict[str, str] = {}  # headers that show a replica what the client has seen
+        if group := group.strip():
+            self._witness[GROUP] = group_of(group)
         self._survive_forks()
 
     def _part_from_parent(self) -> list[Callable[[], None]]:
@@ -276,7 +278,7 @@ class Transport(Inheritable):
         if "epoch" in reply and stamp_of(reply) < request.seen:
             raise Damaged("the reply is older than one that the client has seen")
         if reply.get("error") == "other_group":
-            raise ShutOut("other_group", "it belongs to another group than the one that this client met first")
+            raise ShutOut("other_group", "it belongs to another group than this client")
         if reply.get("error") in DECLINING_ERRORS or reply.get("field") == "Content-Digest":
             raise (Busy if reply["error"] == "busy" else Declined)(refusal_of(reply))
         if reply.get("error") == "revoked" and request.on_old_connection:  # A new one may show a renewed certificate.
