@@ -13,4 +13,4 @@ A child's inherited sockets forget their numbers. The thread that forked is not 
 
 **Test.** `TestPythonForksAtAwkwardMoments` in `test/controllers`.
 
-**Cost.** A process computes one handshake at a time. Reads and writes of TLS do not hold a fork up, nor do the program's own threads as they end, so either can still leave OpenSSL locked.
+**Cost.** A process computes one handshake at a time. Reads and writes of TLS do not hold a fork up, nor do the program's own threads as they end, so either could still leave OpenSSL locked. Both were [mended later](a-fork-beside-a-read-of-tls-could-hang-the-child.md).

@@ -67,7 +67,7 @@ func TestAFollowerGoesOnInParentAndChild(t *testing.T) {
 
 func TestPythonForksAtAwkwardMoments(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"daemon", "callback", "certificates"} {
+	for _, name := range []string{"daemon", "callback", "certificates", "read", "write", "ending"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			g := startGroup(t, 1, true)

@@ -1,14 +1,17 @@
 """Forks at awkward moments. The argument names the case, which fails by raising."""
 
+import ctypes
 import os
 import queue
 import signal
+import ssl
 import sys
 import tempfile
 import threading
 import time
 import traceback
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 import keelhaul
@@ -96,5 +99,53 @@ def certificates(kh: keelhaul.Client) -> None:
         in_child(lambda: expect(written.is_set() and not kh.get("k"), "it forked while a thread was in OpenSSL"))
 
 
+def record(direction: str, kh: keelhaul.Client) -> None:
+    """OpenSSL reports each record from inside the call that reads or writes it, which keeps a thread there."""
+    entered, left = threading.Event(), threading.Event()
+    wrap = ssl.SSLContext.wrap_socket
+
+    def linger(_socket: object, way: str, *_: object) -> None:
+        if threading.current_thread() is caller and way == direction and not entered.is_set():
+            entered.set()
+            time.sleep(1)
+            left.set()
+
+    def wrap_and_report(context: ssl.SSLContext, *args: object, **options: object) -> ssl.SSLSocket:
+        context._msg_callback = linger
+        return wrap(context, *args, **options)
+
+    ssl.SSLContext.wrap_socket = wrap_and_report
+    caller = threading.Thread(target=kh.get, args=["k"])
+    caller.start()
+    expect(entered.wait(PATIENCE), "no record passed")
+    in_child(lambda: expect(left.is_set() and not kh.get("k"), "it forked while a thread was in OpenSSL"))
+    caller.join()
+
+
+def ending(kh: keelhaul.Client) -> None:
+    """OpenSSL cleans up after a thread by the destructor of a key. This one sleeps there, for half a second."""
+    libc, key = ctypes.CDLL(None), ctypes.c_uint()
+    libc.pthread_key_create(ctypes.byref(key), libc.usleep)
+    done: list[float] = []
+
+    def call() -> None:
+        kh.get("k")
+        libc.pthread_setspecific(key, ctypes.c_void_p(500_000))
+        done.append(time.monotonic())
+
+    caller = threading.Thread(target=call)
+    caller.start()
+    caller.join()
+    in_child(lambda: expect(time.monotonic() - done[0] >= 0.5, "it forked while the program's thread was ending"))
+
+
+cases = {
+    "daemon": daemon,
+    "callback": callback,
+    "certificates": certificates,
+    "read": partial(record, "read"),
+    "write": partial(record, "write"),
+    "ending": ending,
+}
 with keelhaul.Client(timeout=PATIENCE) as client:
-    {"daemon": daemon, "callback": callback, "certificates": certificates}[sys.argv[1]](client)
+    cases[sys.argv[1]](client)

@@ -7,7 +7,8 @@ import sysconfig
 import threading
 import time
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import ParamSpec
 
@@ -18,11 +19,12 @@ P = ParamSpec("P")
 # Without this function, which Python 3.10 never uses, the timeouts of module threading go by the wall clock.
 STEADY_TIMEOUTS = sys.platform == "win32" or bool(sysconfig.get_config_var("HAVE_SEM_CLOCKWAIT"))
 TIME_TO_EXEC = 0.1  # seconds
+TIME_TO_END = 1  # seconds
 
-# A fork waits for this. Hold it around work that takes locks which a child cannot replace, and never for the network.
-no_fork = threading.RLock()
+_forking = threading.RLock()
 _this_thread = threading.local()
-_ending: list[Path] = []  # where Linux shows the threads that have done their work
+_delaying: set[int] = set()  # the threads that are inside `no_fork`
+_ending: dict[Path, float] = {}  # where Linux shows each thread that has done its work, and until when a fork waits
 
 
 def now() -> float:
@@ -51,14 +53,51 @@ def event_like(inherited: threading.Event) -> threading.Event:
     return event
 
 
+@contextmanager
+def no_fork() -> Iterator[None]:
+    """Make a fork wait. It is for work that takes locks which a child cannot replace, and never for the network."""
+    thread = threading.get_ident()
+    if thread in _delaying:
+        yield
+        return
+    mind_this_threads_end()
+    try:
+        with _forking:
+            _delaying.add(thread)
+        yield
+    finally:
+        _delaying.discard(thread)
+
+
+def mind_this_threads_end() -> None:
+    """In a thread that has used it, OpenSSL takes a lock at the very last moment, after all of Python's code."""
+    if not hasattr(_this_thread, "life"):
+        _this_thread.life = _Life()
+        weakref.finalize(_this_thread.life, _note_end, threading.get_ident())
+
+
+class _Life:
+    """Is freed as its thread ends."""
+
+
+def _note_end(thread: int) -> None:
+    if thread == threading.get_ident():  # and not a child, which frees what the parent's other threads had
+        with _forking:
+            _forget_the_ended()
+            _ending[Path(f"/proc/self/task/{threading.get_native_id()}")] = now() + TIME_TO_END
+
+
+def _forget_the_ended() -> None:
+    for path, until in list(_ending.items()):
+        if now() > until or not path.exists():
+            del _ending[path]
+
+
 def start(work: Callable[P, None], *args: P.args, **kwargs: P.kwargs) -> None:
     def run() -> None:
         _this_thread.work = work
-        try:
-            work(*args, **kwargs)
-        finally:
-            with no_fork:
-                _ending[:] = [*filter(os.path.exists, _ending), Path(f"/proc/self/task/{threading.get_native_id()}")]
+        mind_this_threads_end()
+        work(*args, **kwargs)
 
     threading.Thread(target=run, name=f"keelhaul {work.__qualname__}", daemon=True).start()
 
@@ -87,11 +126,11 @@ _inheritable: weakref.WeakSet[Inheritable] = weakref.WeakSet()
 
 
 def _before_fork() -> None:
-    """OpenSSL takes a lock in a thread's very last moment, after all of Python's code."""
-    no_fork.acquire()
-    deadline = now() + 1
-    while any(map(os.path.exists, _ending)) and now() < deadline:
+    _forking.acquire()
+    _forget_the_ended()
+    while _ending or _delaying - {threading.get_ident()}:
         time.sleep(0.001)
+        _forget_the_ended()
 
 
 def _after_fork() -> None:
@@ -108,5 +147,5 @@ def _after_fork() -> None:
 
 
 if sys.platform != "win32":
-    os.register_at_fork(before=_before_fork, after_in_parent=no_fork.release, after_in_child=no_fork.release)
+    os.register_at_fork(before=_before_fork, after_in_parent=_forking.release, after_in_child=_forking.release)
     os.register_at_fork(after_in_child=_after_fork)

@@ -9,7 +9,7 @@ class Refused(Error):
     """The answer is no, and nothing changed. `code` says why, as in "denied", "fenced" or "lease_ended".
 
     It is "certificate" if most endpoints and the client cannot agree on TLS certificates, and "other_group" if the
-    endpoints are of different groups, or most are no longer of the one that the client met first.
+    endpoints are of different groups, or most are not of the one that the client was given or met first.
     """
 
     def __init__(self, code: str, message: str) -> None:

@@ -4,14 +4,17 @@ import os
 import re
 import selectors
 import ssl
+from collections.abc import Callable
 from dataclasses import dataclass
 from http.client import HTTPConnection
-from typing import NoReturn
+from typing import Any, NoReturn, TypeVar
 
 from ._background import no_fork, now
 from ._route import ShutOut
 
 File = str | os.PathLike[str]
+T = TypeVar("T")
+_Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)  # which need no descriptor of their own
 
 ALERT = re.compile(r"alert.*(certificate|unknown.ca)", re.IGNORECASE)
 OF_ANOTHER_AUTHORITY = (2, 7, 18, 19, 20, 21)  # OpenSSL's X509_V_ERR codes
@@ -24,12 +27,13 @@ class Credentials:
     key: File | None
 
     def load(self) -> ssl.SSLContext:
-        with no_fork:
+        with no_fork():
             return self._load()
 
     def _load(self) -> ssl.SSLContext:
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.minimum_version = ssl.TLSVersion.TLSv1_3
+        context.sslsocket_class = _SteppingSocket
         files = f"ca {self.ca}"
         try:
             if self.ca:
@@ -44,47 +48,61 @@ class Credentials:
         return context
 
 
-class SecureConnection(HTTPConnection):
-    """Computes its handshake in steps, between which the program may fork with none of OpenSSL's locks taken."""
+class _SteppingSocket(ssl.SSLSocket):
+    """Never waits inside OpenSSL. Between its steps, the program may fork with none of OpenSSL's locks taken."""
 
+    _patience: float | None = None
+
+    def settimeout(self, value: float | None) -> None:
+        self._patience = value
+        super().settimeout(0)
+
+    def gettimeout(self) -> float | None:
+        return self._patience
+
+    def do_handshake(self, *args: Any) -> None:
+        self._in_steps(super().do_handshake, *args)
+
+    def read(self, *args: Any) -> bytes:  # type: ignore[override]
+        return self._in_steps(super().read, *args)
+
+    def send(self, *args: Any) -> int:  # type: ignore[override]
+        return self._in_steps(super().send, *args)
+
+    def _in_steps(self, step: Callable[..., T], *args: object) -> T:
+        deadline = None if self._patience is None else now() + self._patience
+        while True:
+            try:
+                with no_fork():
+                    return step(*args)
+            except ssl.SSLWantReadError:
+                awaited = selectors.EVENT_READ
+            except ssl.SSLWantWriteError:
+                awaited = selectors.EVENT_WRITE
+            with _Selector() as selector:
+                selector.register(self, awaited)
+                if not selector.select(None if deadline is None else deadline - now()):
+                    raise TimeoutError("timed out")
+
+
+class SecureConnection(HTTPConnection):
     sock: ssl.SSLSocket
 
     def __init__(self, address: str, patience: float, context: ssl.SSLContext) -> None:
         super().__init__(address, timeout=patience)
-        self._patience = patience
         self._context = context
 
     def connect(self) -> None:
         super().connect()
         try:
-            with no_fork:
+            with no_fork():
                 self.sock = self._context.wrap_socket(
                     self.sock, server_hostname=self.host, do_handshake_on_connect=False
                 )
-            self._shake_hands()
+            self.sock.do_handshake()
         except BaseException:
             self.close()
             raise
-
-    def _shake_hands(self) -> None:
-        deadline = now() + self._patience
-        self.sock.setblocking(False)
-        while awaited := self._step():
-            with selectors.DefaultSelector() as selector:
-                selector.register(self.sock, awaited)
-                if not selector.select(deadline - now()):
-                    raise TimeoutError("the handshake timed out")
-        self.sock.settimeout(self._patience)
-
-    def _step(self) -> int:
-        try:
-            with no_fork:
-                self.sock.do_handshake()
-        except ssl.SSLWantReadError:
-            return selectors.EVENT_READ
-        except ssl.SSLWantWriteError:
-            return selectors.EVENT_WRITE
-        return 0
 
 
 def _no_passphrase() -> NoReturn:

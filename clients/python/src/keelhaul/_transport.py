@@ -19,7 +19,7 @@ from concurrent import futures
 from contextlib import suppress
 from http.client import HTTPConnection, HTTPException, HTTPResponse
 
-from ._background import Inheritable, event_like, now, start, wait
+from ._background import Inheritable, event_like, mind_this_threads_end, now, start, wait
 from ._endpoints import Answer, Census, addresses_of, group_of
 from ._errors import Refused, Unavailable, UnknownOutcome
 from ._route import TROUBLES, Busy, Damaged, Declined, Pace, Route, ShutOut
@@ -55,6 +55,7 @@ class Request:
     """One attempt's request."""
 
     def __init__(self, name: str, fields: Json, seen: Stamp) -> None:
+        mind_this_threads_end()  # hashlib uses OpenSSL too
         self.path = f"/keelhaul/v1/{name}"
         self.seen = seen
         self.on_old_connection = False
