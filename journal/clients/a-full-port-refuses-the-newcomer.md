@@ -36,4 +36,4 @@ That the hung connections were calls. A hello with a post-quantum key takes two 
 ## What it costs
 
 A fleet whose controllers have all rights, each in its own name, takes the operators' seats too. A stock gRPC client shows only that the first frame was GOAWAY, or TLS's alert `user canceled`.
-Keelhaul's Go client words both, JSON gets the reason in a 503, and the replica logs `full`. The HTTP port still evicts, since its connections are brief.
+Keelhaul's clients [word both](../bugs/python-and-c-took-a-full-ports-refusal-for-damage.md), JSON gets the reason in a 503, and the replica logs `full`. The HTTP port still evicts, since its connections are brief.

@@ -341,6 +341,10 @@ static void take_reply(struct call *call) {
 
 static void take_answer(struct call *probe) {
     const char *group = proved_group(&probe->attempt);
+    if (group && !*group && declined(probe->reply)) { /* as by a port that is full */
+        fail_attempt(probe, DECLINED, khi_text(probe->reply, "message"));
+        return;
+    }
     if (!group || !khi_take_answer(probe, group, header(&probe->attempt, "Keelhaul-Members"))) {
         fail_attempt(probe, LOST, "it names no group");
         return;

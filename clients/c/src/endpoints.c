@@ -84,7 +84,7 @@ struct census {
     struct probe probes[]; /* by endpoint */
 };
 
-/* A replica names its group in every reply, and needs no leader to say that there is no such call. */
+/* A replica names its group to all that it lets in, and needs no leader to say that there is no such call. */
 static void ask(kh_client *client, size_t endpoint, const struct call *waiting) {
     struct call *call = &client->census->probes[endpoint].call;
     if (call->state != IDLE)

@@ -82,6 +82,10 @@ enum failure khi_explain(struct call *call, CURLcode code) {
         memcpy(attempt->trouble, words, sizeof words);
         return CERTIFICATE;
     }
+    if (alert && strstr(alert, "user cancel") && !attempt->sent) { /* TLS has no alert for a full server. */
+        strcpy(attempt->trouble, "it is full of clients");
+        return UNSENT;
+    }
     if (code == CURLE_SEND_ERROR)
         show_that_it_is_dead(attempt->transfer);
     curl_off_t sent = attempt->length;

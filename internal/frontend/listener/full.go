@@ -1,6 +1,8 @@
 package listener
 
 import (
+	"crypto/sha256"
+	"encoding/base64"
 	"fmt"
 	"io"
 	"net"
@@ -33,8 +35,9 @@ func (l *Listener) seat(s *socket, conn net.Conn, isGRPC bool) error {
 		_ = http2.NewFramer(conn, nil).WriteGoAway(0, http2.ErrCodeRefusedStream, []byte("keelhaul: "+err.Error()))
 	} else {
 		body := fmt.Sprintf(`{"error":"unavailable","code":14,"message":%q}`+"\n", err.Error())
+		digest := sha256.Sum256([]byte(body)) // without which Keelhaul's clients could not tell that a write has not run
 		_, _ = fmt.Fprintf(conn, "HTTP/1.1 503 Service Unavailable\r\nContent-Type: application/json\r\nContent-Length: %d\r\n"+
-			"Retry-After: 1\r\nConnection: close\r\n\r\n%s", len(body), body)
+			"Content-Digest: sha-256=:%s:\r\nRetry-After: 1\r\nConnection: close\r\n\r\n%s", len(body), base64.StdEncoding.EncodeToString(digest[:]), body)
 	}
 	l.turnAway(s)
 	return err

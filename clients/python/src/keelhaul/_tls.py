@@ -63,10 +63,10 @@ class _SteppingSocket(ssl.SSLSocket):
     def do_handshake(self, *args: Any) -> None:
         self._in_steps(super().do_handshake, *args)
 
-    def read(self, *args: Any) -> bytes:  # type: ignore[override]
+    def read(self, *args: Any) -> bytes:
         return self._in_steps(super().read, *args)
 
-    def send(self, *args: Any) -> int:  # type: ignore[override]
+    def send(self, *args: Any) -> int:
         return self._in_steps(super().send, *args)
 
     def _in_steps(self, step: Callable[..., T], *args: object) -> T:
@@ -117,4 +117,6 @@ def explained(error: OSError, *, has_met_group: bool) -> Exception:
         return ShutOut("certificate", f"the replica's certificate is not trusted: {error.verify_message}")
     if isinstance(error, ssl.SSLError) and ALERT.search(str(error)):
         return ShutOut("certificate", f"it refuses the client's certificate, and its log says why: {error}")
+    if isinstance(error, ssl.SSLError) and "alert user cancel" in str(error):  # TLS has no alert for a full server.
+        return ConnectionRefusedError("it is full of clients")
     return error

@@ -188,13 +188,16 @@ class Transport(Inheritable):
         return True
 
     def _ask_for_group(self, address: str, patience: float) -> Answer:
-        """A replica names its group in every reply, and needs no leader to say that there is no such call."""
+        """A replica names its group to all that it lets in, and needs no leader to say that there is no such call."""
         connection, sound = self.connect(address, patience), False
         try:
             request, sent = Request("group", {}, Stamp()), now()
             response = self._post(connection, request, {})
-            with suppress(Declined):
+            try:
                 self.receive(request, response, now() + patience)
+            except Declined:
+                if GROUP not in response.headers:  # as from a port that is full
+                    raise
             if not (group := response.headers[GROUP]):
                 raise Damaged("it names no group")
             self.pace.learn(now() - sent, at_once=False)
