@@ -18,6 +18,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/base/version"
+	"github.com/keelhaul/keelhaul/internal/config/rights"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/etcdapi"
 	"github.com/keelhaul/keelhaul/internal/frontend/httpapi"
@@ -95,7 +96,7 @@ func newGateway(c *Config) *gateway {
 		control.Progress = func() uint64 { return 1 } // so it looks at the revocations no more often than it must
 	}
 	g.access = access.New(control)
-	way.Access, way.TLS = g.access, g.keys.toReplicas(g.access)
+	way.Access, way.TLS, way.GatewayTLS = g.access, g.keys.toReplicas(g.access), g.keys.toGateways()
 	g.backend = remote.New(way, g.registry)
 	g.addMetrics()
 	return g
@@ -207,6 +208,9 @@ func (g *gateway) warn(subject, text string, attributes ...any) {
 }
 
 func (g *gateway) reportRefusal(from net.Addr, shown *x509.Certificate, why error) {
+	if errors.Is(why, access.ErrOtherGateway) && shown != nil && len(rights.Of(shown).For) > 0 {
+		return // a gateway that asks whether this one serves, which needs no rights
+	}
 	client, reason, private := g.refusals.Count(from, shown, why)
 	g.warn(reason+" "+client, "refused a client for its certificate", private...)
 }

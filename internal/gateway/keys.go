@@ -94,6 +94,13 @@ func (k *keyring) toItself() *tls.Config {
 	return &tls.Config{RootCAs: k.first.Authority, ServerName: config.HostsOf(k.first.Certificate.Leaf)[0], GetClientCertificate: k.own}
 }
 
+func (k *keyring) toGateways() *tls.Config {
+	if k == nil {
+		return nil
+	}
+	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: k.first.Authority, GetClientCertificate: k.own}
+}
+
 // toReplicas accepts no other gateway, and no replica that is known to be revoked.
 func (k *keyring) toReplicas(control *access.Controller) *tls.Config {
 	if k == nil {

@@ -655,8 +655,10 @@ type Standing struct {
 	// The group's time, since 1970.
 	Time int64 `protobuf:"varint,8,opt,name=time,proto3" json:"time,omitempty"`
 	// The number of the manifest, and the members' client URLs. Those come first, and after each change.
-	Manifest      uint32   `protobuf:"varint,9,opt,name=manifest,proto3" json:"manifest,omitempty"`
-	Members       []string `protobuf:"bytes,10,rep,name=members,proto3" json:"members,omitempty"`
+	Manifest uint32   `protobuf:"varint,9,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	Members  []string `protobuf:"bytes,10,rep,name=members,proto3" json:"members,omitempty"`
+	// With the members: how many of them must serve for the group to.
+	Majority      uint32 `protobuf:"varint,11,opt,name=majority,proto3" json:"majority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -759,6 +761,13 @@ func (x *Standing) GetMembers() []string {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *Standing) GetMajority() uint32 {
+	if x != nil {
+		return x.Majority
+	}
+	return 0
 }
 
 type JudgeRequest struct {
@@ -906,7 +915,7 @@ const file_keelhaul_v1_gateway_proto_rawDesc = "" +
 	"\awrapped\x18\x02 \x01(\fR\awrapped\x12%\n" +
 	"\x04fate\x18\x03 \x01(\x0e2\x11.keelhaul.v1.FateR\x04fate\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x14\n" +
-	"\x05check\x18\x05 \x01(\x06R\x05check\"\xf8\x01\n" +
+	"\x05check\x18\x05 \x01(\x06R\x05check\"\x94\x02\n" +
 	"\bStanding\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x14\n" +
 	"\x05check\x18\x02 \x01(\tR\x05check\x12\x12\n" +
@@ -918,7 +927,8 @@ const file_keelhaul_v1_gateway_proto_rawDesc = "" +
 	"\x04time\x18\b \x01(\x03R\x04time\x12\x1a\n" +
 	"\bmanifest\x18\t \x01(\rR\bmanifest\x12\x18\n" +
 	"\amembers\x18\n" +
-	" \x03(\tR\amembers\"a\n" +
+	" \x03(\tR\amembers\x12\x1a\n" +
+	"\bmajority\x18\v \x01(\rR\bmajority\"a\n" +
 	"\fJudgeRequest\x12\x1c\n" +
 	"\tpresented\x18\x01 \x03(\fR\tpresented\x12\x1d\n" +
 	"\n" +

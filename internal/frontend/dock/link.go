@@ -209,7 +209,7 @@ func (l *link) news(now time.Time) *pb.Standing {
 		return nil
 	}
 	if s.Time = config.Now().UnixMilli(); before == nil || before.Manifest != s.Manifest {
-		s.Members = addresses(group)
+		s.Members, s.Majority = addresses(group)
 	}
 	l.told, l.toldAt = s, now
 	return s
@@ -226,11 +226,14 @@ func sameStanding(a, b *pb.Standing) bool {
 	return a.Leader == b.Leader && a.Trouble == b.Trouble && a.Weary == b.Weary && a.Gateways == b.Gateways && a.Manifest == b.Manifest
 }
 
-func addresses(group backend.Group) (urls []string) {
+func addresses(group backend.Group) (urls []string, majority uint32) {
+	var voters uint32
 	for _, member := range group.Members {
-		urls = append(urls, member.ClientURL)
+		if urls = append(urls, member.ClientURL); !member.Standby {
+			voters++
+		}
 	}
-	return urls
+	return urls, voters/2 + 1
 }
 
 func (l *link) close(err error) {

@@ -14,9 +14,8 @@ import (
 type quickKeeper struct {
 	keeper
 	call *rpc.Call
-	// serving ends with an outage or a revocation, and stop frees it.
-	serving context.Context
-	stop    context.CancelCauseFunc
+	// stop frees the keeper's context.
+	stop context.CancelCauseFunc
 }
 
 func (s *Service) openKeepAlive(call *rpc.Call) rpc.Handler {

@@ -18,13 +18,19 @@ import (
 type quickWatch struct {
 	service *Service
 	header  watchHeader
+	// demanding is set until the first request, if the client requires a leader.
+	demanding bool
 }
 
 func (s *Service) openWatch(call *rpc.Call) rpc.Handler {
-	return watchcall.Open(call, s.broker, &quickWatch{service: s})
+	return watchcall.Open(call, s.broker, &quickWatch{service: s, demanding: requiresLeader(call.Context())})
 }
 
-func (*quickWatch) Serve(watches *watch.Stream, decode func(any) error) error {
+func (q *quickWatch) Serve(watches *watch.Stream, decode func(any) error) error {
+	if q.demanding {
+		q.demanding = false
+		watches.LeaveInAnyOutage()
+	}
 	request := new(pb.WatchRequest)
 	if err := decode(request); err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -12,6 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/watch"
 )
 
 // maxRenewals is how many renewals one stream may have in flight.
@@ -22,6 +24,11 @@ type keeper struct {
 	service *Service
 	caller  *access.Caller
 	waker   access.Waker
+	// serving ends with an outage or a revocation.
+	serving context.Context
+	// held is set while a renewal that has failed waits to be tried again, and released when that time has come.
+	held     bool
+	released atomic.Bool
 	// first and last are the ends of the queue of renewals that have not been answered.
 	first, last *renewal
 	waiting     int
@@ -33,6 +40,7 @@ type renewal struct {
 	access.Exchange
 	id       int64
 	checksum uint64 // of id
+	came     watch.Moment
 	next     *renewal
 }
 
@@ -60,8 +68,37 @@ func (k *keeper) renew(r *renewal, arrived time.Time) {
 	} else {
 		k.last.next = r
 	}
-	k.last, k.waiting, r.Request.Arrived = r, k.waiting+1, arrived
+	k.last, k.waiting, r.Request.Arrived, r.came = r, k.waiting+1, arrived, k.service.broker.Now()
 	r.Start(k.caller, k.service.backend, k.waker)
+}
+
+// holds reports whether the first renewal, which has failed, is tried again: see [watch.Broker.Retry].
+func (k *keeper) holds() bool {
+	switch {
+	case k.released.Swap(false):
+		k.held = false
+		k.repeat()
+		return true
+	case !k.held && k.caller.Err() == nil:
+		k.held = k.service.broker.Retry(k.serving, k.first.came, func() {
+			k.released.Store(true)
+			k.waker.Wake()
+		})
+	}
+	return k.held
+}
+
+// repeat submits the same bytes again for each renewal that has failed.
+func (k *keeper) repeat() {
+	for place := &k.first; *place != nil; place = &k.last.next {
+		if r := *place; r.Done() && r.Failed() {
+			again := &renewal{id: r.id, checksum: r.checksum, came: r.came, next: r.next}
+			*place, again.Request = again, r.Request
+			again.Request.Arrived = time.Now()
+			again.Start(k.caller, k.service.backend, k.waker)
+		}
+		k.last = *place
+	}
 }
 
 // An answer is that to a renewal. A TTL of 0 says that there is no such lease.
@@ -73,7 +110,7 @@ type answer struct {
 // answer returns the next answer, which is empty if it has not come. An error ends the stream.
 func (k *keeper) answer() (answer, error) {
 	r := k.first
-	if r == nil || !r.Done() {
+	if r == nil || !r.Done() || r.Failed() && k.holds() {
 		return answer{}, nil
 	}
 	if k.first, k.waiting = r.next, k.waiting-1; k.first == nil {
@@ -117,7 +154,7 @@ func (s *Service) keepAlive(stream keepAliveStream) error {
 			cancel(err)
 		}
 	}()
-	k := &keeper{service: s, caller: access.From(ctx), waker: bell}
+	k := &keeper{service: s, caller: access.From(ctx), waker: bell, serving: ctx}
 	for open := true; open || k.first != nil; {
 		answer, err := k.answer()
 		if answer.renewal != nil {

@@ -35,6 +35,9 @@ func (s *Service) watch(stream watchStream) error {
 	if _, isGRPC := stream.(grpc.ServerStream); isGRPC { // some clients of JSON never resume a watch
 		watches.LeaveIfLagging()
 	}
+	if requiresLeader(ctx) {
+		watches.LeaveInAnyOutage()
+	}
 	go func() {
 		// A client that has no more to ask still wants its events.
 		if err := receiveWatchRequests(stream, watches); !errors.Is(err, io.EOF) {

@@ -94,6 +94,7 @@ func (f *feed) run() error {
 	stream := f.broker.Open(f.ctx)
 	defer stream.Close()
 	stream.LeaveIfLagging()
+	stream.LeaveInAnyOutage()
 	stream.Beat()
 	err := stream.Create(watch.Spec{Key: f.key, RangeEnd: f.end, StartRevision: int64(f.reached.index) + 1, Epoch: f.reached.epoch, Progress: true})
 	for err == nil {

@@ -53,6 +53,7 @@ func (w *watching) Serve(stream *watch.Stream, decode func(any) error) error {
 	if code != pb.Error_ERROR_NONE {
 		return refusal{code}
 	}
+	stream.LeaveInAnyOutage()
 	return stream.Create(watch.Spec{
 		Key: wanted.Key, RangeEnd: wanted.RangeEnd, StartRevision: wanted.StartRevision,
 		Epoch: wanted.Epoch, PrevKV: wanted.PrevKv, EveryPrevKV: true, Progress: true,

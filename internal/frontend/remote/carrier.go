@@ -19,6 +19,8 @@ type world interface {
 	connect(*link) wire
 	Settle(_ batcher.Ticket, i int, _ backend.Reply, _ error)
 	tell(changes [][]byte, sealed *pb.SealedIndex)
+	// othersAreOut is [witnesses.areOut].
+	othersAreOut() bool
 }
 
 // A carrier takes a gateway's requests to its group. It is given its events and the time.
@@ -42,6 +44,8 @@ type carrier struct {
 	outage time.Duration
 	// calm is how long the current link has been good.
 	calm time.Duration
+	// evidence is for how much longer a blackout is believed in, and path the round trip of the last link in use.
+	evidence, path time.Duration
 }
 
 func newCarrier(w world, m *marks, config Config) *carrier {
@@ -97,6 +101,7 @@ func (c *carrier) tick(now time.Time) error {
 	if c.calm = min(c.calm, time.Minute) + tick; c.current.grade() != good {
 		c.calm = 0
 	}
+	c.reviewBlackout(now)
 	if c.group != "" && pb.GroupCheck(c.group) != c.groupCheck {
 		return corrupt.MemoryError("the group's name has changed")
 	}
@@ -104,6 +109,8 @@ func (c *carrier) tick(now time.Time) error {
 }
 
 func (c *carrier) usable() bool { return c.current.grade() >= weary }
+
+func (c *carrier) steady() bool { return c.current != nil && c.calm > 2*c.current.patience() }
 
 // present keeps the latest few seals for the next message.
 func (c *carrier) present(seal []byte) {
@@ -113,9 +120,10 @@ func (c *carrier) present(seal []byte) {
 
 func (c *carrier) view() *View {
 	view := &View{Group: c.groupID(), Leader: -1, Moves: c.moves, Trouble: c.trouble(), Outage: c.outage, groupTime: c.groupTime, timeAt: c.timeAt}
+	view.blackout, view.grace = c.evidence > 0, movingTrips*min(c.path, longestRoundTrip)
 	if l := c.current; l != nil {
 		view.Replica, view.Seat, view.RoundTrip, view.judge = l.address, int(l.standing.Seat), l.roundTrip, l.wire.judge()
-		view.steady = c.calm > 2*l.patience()
+		view.steady = c.steady()
 		if view.Trouble == nil {
 			view.Leader = int(l.standing.Leader)
 		}

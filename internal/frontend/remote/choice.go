@@ -39,6 +39,9 @@ type chooser struct {
 	// endpoints are those that were given, and learnt the members' that were not.
 	endpoints, learnt []string
 	failures          map[string]failure
+	// members has all their addresses, of which a majority must serve.
+	members  []string
+	majority int
 	// group is empty until the gateway has joined one.
 	group, groupCheck string
 	groupTime, timeAt time.Time
@@ -177,6 +180,7 @@ func (c *chooser) learn(from *link) {
 		_, address, _ := strings.Cut(url, "://")
 		members = append(members, address)
 	}
+	c.members, c.majority = slices.Clone(members), from.majority
 	given := func(address string) bool { return slices.Contains(c.endpoints, address) }
 	if len(members) > 0 && (from.standing.Manifest > 0 || slices.ContainsFunc(members, given)) {
 		c.learnt = slices.DeleteFunc(members, given)

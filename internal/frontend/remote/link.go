@@ -53,6 +53,7 @@ type link struct {
 	standing            *pb.Standing
 	greeted, standingAt time.Time
 	members             []string
+	majority            int
 	beat                uint64
 	beatAt              time.Time
 	seal                []byte
@@ -98,7 +99,7 @@ func (l *link) hear(m *pb.Downward, now time.Time) {
 		l.standing, l.standingAt = m.Standing, now
 	}
 	if members := m.Standing.GetMembers(); members != nil {
-		l.members = members
+		l.members, l.majority = members, int(m.Standing.Majority)
 	}
 	if m.Seal != nil {
 		l.seal = m.Seal

@@ -113,34 +113,6 @@ func TestManyWatchesOutliveAMove(t *testing.T) {
 	})
 }
 
-func TestWatchesWaitOutABlackoutButNotForEver(t *testing.T) {
-	story(t, 3, func(r *rig) {
-		g := r.gateway()
-		r.must(do(g, put("earlier", "")).err)
-		w := g.watch("n", "")
-		blackout := func(length time.Duration) {
-			for _, p := range r.replicas {
-				p.kill()
-			}
-			time.Sleep(length)
-			if _, err := g.watch("n", "").seen(); !errors.Is(err, watch.ErrNotServing) {
-				t.Error("a new watch got", err)
-			}
-			r.RollCall(0)
-			for _, p := range r.replicas {
-				p.dead.Store(false)
-			}
-			r.must(do(r.Backend, add("n")).err)
-		}
-		blackout(25 * time.Second)
-		r.sees(2*time.Second, w, "1")
-		blackout(31 * time.Second)
-		if _, err := w.seen(); !errors.Is(err, watch.ErrNotServing) {
-			t.Error("the watch is left with", err)
-		}
-	})
-}
-
 // The last writes before a blackout often lie in its gap, and the feed has passed them for every watch.
 func TestABlackoutEndsOnlyTheWatchesThatHeardOfItsGap(t *testing.T) {
 	story(t, 1, func(r *rig) {

@@ -3,12 +3,13 @@
 //
 // One goroutine, [Backend.Run], owns a carrier, which has all the rules and neither goroutines nor sockets:
 //
-//	calls.go   when a request may be sent, sent again, or called unknown
-//	choice.go  which replica to use
-//	link.go    what is known of one link
-//	seen.go    what a new link must not go back from
+//	calls.go     when a request may be sent, sent again, or called unknown
+//	choice.go    which replica to use
+//	link.go      what is known of one link
+//	seen.go      what a new link must not go back from
+//	blackout.go  whether the group is down, or this gateway is cut off
 //
-// The rest is wire.go, which carries a link over gRPC, and marks.go, which has the keys that are watched.
+// The rest is wire.go, which carries a link over gRPC, witnesses.go, which asks other gateways, and marks.go, which has the keys that are watched.
 package remote
 
 import (
@@ -47,8 +48,8 @@ const (
 type Config struct {
 	// Endpoints are some replicas' client addresses, as HOST:PORT. Nobody may change them.
 	Endpoints []string
-	// TLS is nil for plain text.
-	TLS *tls.Config
+	// TLS is for replicas, and GatewayTLS for other gateways. Both are nil for plain text.
+	TLS, GatewayTLS *tls.Config
 	// Dial may be nil, for TCP.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// Gateways are the URLs that clients are told in place of the members', this gateway's first.
@@ -69,6 +70,8 @@ type Backend struct {
 	events  chan event
 	running sync.WaitGroup
 	seals   chan []byte
+
+	witnesses witnesses
 
 	view   atomic.Pointer[View]
 	sealed atomic.Pointer[pb.SealedIndex]
@@ -92,7 +95,8 @@ type View struct {
 	Trouble error
 	Outage  time.Duration
 
-	steady bool
+	steady, blackout bool
+	grace            time.Duration
 	// The group's time was groupTime at timeAt.
 	groupTime, timeAt time.Time
 	judge             pb.GatewaysClient
@@ -100,6 +104,11 @@ type View struct {
 
 // New returns a backend, which does nothing until Run.
 func New(config Config, registry prometheus.Registerer) *Backend {
+	if config.Dial == nil {
+		config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}
+	}
 	b := &Backend{config: config, wake: access.NewBell(), events: make(chan event, 64), seals: make(chan []byte, 64), joined: make(chan struct{})}
 	b.Batcher = batcher.New(b, registry)
 	b.followers.Store(new([]func([]byte)))
@@ -135,6 +144,7 @@ func (b *Backend) Run(ctx context.Context, alive func()) error {
 				return err
 			}
 			b.publish(c.view())
+			b.consult(ctx, c.outage > askAfter && c.outage < longestBlackout && c.group != "")
 			b.Expire(time.Now())
 			b.send()
 			alive()
@@ -169,6 +179,8 @@ type host struct {
 }
 
 func (h host) connect(l *link) wire { return h.dial(h.ctx, l) }
+
+func (h host) othersAreOut() bool { return h.witnesses.areOut() }
 
 func (h host) tell(changes [][]byte, sealed *pb.SealedIndex) {
 	if sealed != nil {
@@ -269,6 +281,12 @@ func (b *Backend) ReportLost(revision int64) {
 
 // Steady implements [backend.Remote].
 func (b *Backend) Steady() bool { return b.View().steady }
+
+// Blackout implements [backend.Remote].
+func (b *Backend) Blackout() bool { return b.View().blackout }
+
+// Grace implements [backend.Remote].
+func (b *Backend) Grace() time.Duration { return b.View().grace }
 
 // Seal implements [backend.Backend].
 func (b *Backend) Seal(epoch, index uint64) []byte {

@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -39,6 +40,8 @@ type rig struct {
 	replicas []*replica
 	// roundTrip is that of connections which are made later.
 	roundTrip time.Duration
+	// others are the ports of the other gateways that later gateways are told of.
+	others []*memnet.Listener
 }
 
 // A replica can be made to misbehave, and so can the paths to it.
@@ -184,6 +187,10 @@ func (p *replica) pause(on bool) {
 }
 
 func (r *rig) dial(ctx context.Context, address string) (net.Conn, error) {
+	if number, found := strings.CutPrefix(address, "other:"); found {
+		i, _ := strconv.Atoi(number)
+		return r.others[i].Dial(ctx)
+	}
 	i := slices.IndexFunc(r.replicas, func(p *replica) bool { return p.address == address })
 	if i < 0 || r.replicas[i].dead.Load() {
 		return nil, errors.New("connection refused")
@@ -257,6 +264,9 @@ func (r *rig) launch(known ...*replica) *gateway {
 	}
 	for _, p := range known {
 		config.Endpoints = append(config.Endpoints, p.address)
+	}
+	for i := range r.others {
+		config.Gateways = append(config.Gateways, fmt.Sprint("http://other:", i))
 	}
 	g := &gateway{Backend: New(config, prometheus.NewRegistry()), rig: r, ended: make(chan error, 1)}
 	g.broker = watch.NewBroker(g.Backend)
@@ -371,8 +381,11 @@ type watcher struct {
 	err    error
 }
 
-func (g *gateway) watch(key, end string) *watcher {
+func (g *gateway) watch(key, end string, options ...func(*watch.Stream)) *watcher {
 	w, stream := new(watcher), g.broker.Open(g.rig.ctx)
+	for _, option := range options {
+		option(stream)
+	}
 	w.err = stream.Create(watch.Spec{Key: []byte(key), RangeEnd: []byte(end)})
 	g.rig.running.Go(func() {
 		defer stream.Close()

@@ -2,6 +2,7 @@ package remote
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"math"
 	"net"
@@ -69,11 +70,7 @@ func (b *Backend) dial(life context.Context, l *link) wire {
 
 // carry returns the error that has ended a link.
 func (b *Backend) carry(ctx context.Context, w *grpcWire, address string, post func(*pb.Downward, error)) error {
-	security := insecure.NewCredentials()
-	if b.config.TLS != nil {
-		security = credentials.NewTLS(b.config.TLS)
-	}
-	conn, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(security), grpc.WithContextDialer(w.counting(b.config.Dial)),
+	conn, err := grpc.NewClient("passthrough:///"+address, secured(b.config.TLS), grpc.WithContextDialer(w.counting(b.config.Dial)),
 		grpc.WithStaticStreamWindowSize(window), grpc.WithStaticConnWindowSize(window), grpc.WithDisableRetry(),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(grpccodec.Codec{}), grpc.MaxCallRecvMsgSize(math.MaxInt32)))
 	if err != nil {
@@ -95,6 +92,13 @@ func (b *Backend) carry(ctx context.Context, w *grpcWire, address string, post f
 	}
 }
 
+func secured(config *tls.Config) grpc.DialOption {
+	if config == nil {
+		return grpc.WithTransportCredentials(insecure.NewCredentials())
+	}
+	return grpc.WithTransportCredentials(credentials.NewTLS(config))
+}
+
 func (w *grpcWire) write(ctx context.Context, stream pb.Gateways_LinkClient, wake func()) {
 	for {
 		select {
@@ -113,12 +117,8 @@ func (w *grpcWire) write(ctx context.Context, stream pb.Gateways_LinkClient, wak
 }
 
 func (w *grpcWire) counting(dial func(context.Context, string) (net.Conn, error)) func(context.Context, string) (net.Conn, error) {
-	return func(ctx context.Context, address string) (conn net.Conn, err error) {
-		if dial != nil {
-			conn, err = dial(ctx, address)
-		} else {
-			conn, err = new(net.Dialer).DialContext(ctx, "tcp", address)
-		}
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := dial(ctx, address)
 		if err != nil {
 			return nil, err
 		}
@@ -142,6 +142,8 @@ func (b *Backend) explain(err error) error {
 	text := status.Convert(err).Message()
 	has := func(part string) bool { return strings.Contains(text, part) }
 	switch {
+	case has(errClosedPort.Error()):
+		return errClosedPort
 	case status.Code(err) == codes.Unimplemented:
 		text = "it takes no gateways: it is itself a gateway, an older replica, or not Keelhaul"
 	case has("certificate signed by unknown authority"):

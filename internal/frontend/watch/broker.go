@@ -61,6 +61,8 @@ type Broker struct {
 	stop    context.CancelCauseFunc
 	running sync.WaitGroup
 	outage  outage
+	// blackout is unused in a replica.
+	blackout blackout
 	// lagged counts the polls for which the replica has lagged.
 	lagged uint
 
@@ -121,7 +123,7 @@ func newBroker(source backend.Backend, decode func([]byte) (kvapi.Changes, error
 	b.life, b.stop = context.WithCancelCause(context.Background())
 	b.outage.ready, b.outage.life = source.Ready, b.life
 	if b.remote, _ = source.(backend.Remote); b.remote != nil {
-		b.outage.borne = gatewayOutageAfter
+		b.waitOutBlackouts(b.remote)
 	}
 	b.outage.end()
 	source.Follow(b.follow)
@@ -163,7 +165,9 @@ func (b *Broker) Check() error {
 // shares. It also wakes the other goroutines, so that Check sees progress even in an idle broker.
 func (b *Broker) monitor() {
 	for sleep(b.life, pollInterval) == nil {
-		b.outage.poll()
+		if b.outage.poll(); b.remote != nil {
+			b.blackout.poll()
+		}
 		b.wantHistory()
 		ring(b.largeReader.wake)
 		ring(b.courier.wake)

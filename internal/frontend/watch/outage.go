@@ -13,16 +13,13 @@ import (
 // outageAfter outlasts an election, which should not cost clients their streams.
 const outageAfter = time.Second
 
-// gatewayOutageAfter outlasts the group's recovery from a blackout, during which no other gateway could do better.
-const gatewayOutageAfter = 30 * time.Second
-
 // outage finds out when the backend has not been ready for so long that clients
 // had better go elsewhere.
 type outage struct {
 	ready func() error
 	life  context.Context
-	// borne, if longer than outageAfter, is for how long the streams that are open stay so.
-	borne time.Duration
+	// grace may be nil. It adds to outageAfter.
+	grace func() time.Duration
 
 	mutex sync.Mutex
 	// unready counts polls, not time, so a process that wakes from a pause gives
@@ -38,7 +35,7 @@ func (o *outage) poll() {
 	defer o.mutex.Unlock()
 	if o.unready += pollInterval; o.ready() == nil {
 		o.end()
-	} else if o.unready >= max(outageAfter, min(o.borne, gatewayOutageAfter)) {
+	} else if o.unready >= outageAfter && (o.grace == nil || o.unready >= outageAfter+o.grace()) {
 		o.begin()
 	}
 }
@@ -51,21 +48,19 @@ func (o *outage) end() {
 
 // current returns the context that ends with the next outage. It ends a past outage without waiting
 // for a poll, since a client may already have seen /readyz succeed.
-// It also reports whether new streams had better go elsewhere.
-func (o *outage) current() (_ context.Context, shut bool) {
+func (o *outage) current() context.Context {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if shut = o.serving.Err() != nil || o.unready >= outageAfter; shut && o.ready() == nil {
+	if o.serving.Err() != nil && o.ready() == nil {
 		o.end()
-		shut = o.serving.Err() != nil
 	}
-	return o.serving, shut
+	return o.serving
 }
 
 // ends has the next outage cancel something, or the present one.
 func (o *outage) ends(cancel context.CancelCauseFunc, cause error) (detach func() bool) {
-	serving, shut := o.current()
-	if shut {
+	serving := o.current()
+	if serving.Err() != nil {
 		cancel(cause)
 	}
 	return context.AfterFunc(serving, func() { cancel(cause) })
@@ -92,7 +87,7 @@ func (b *Broker) shedIfLagging() {
 
 // WhileServing derives a context for any long-lived call. The context is cancelled with
 // ErrNotServing once the backend has not been ready for a second, which may already be the case, or
-// with access.ErrRevoked if the caller's certificate is revoked.
+// with access.ErrRevoked if the caller's certificate is revoked. At a gateway it outlasts a blackout.
 func (b *Broker) WhileServing(parent context.Context) (context.Context, context.CancelCauseFunc) {
 	ctx, cancel := context.WithCancelCause(parent)
 	detach := b.outage.ends(cancel, ErrNotServing)

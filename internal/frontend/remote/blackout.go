@@ -1,0 +1,54 @@
+package remote
+
+import (
+	"errors"
+	"slices"
+	"time"
+)
+
+// A gateway that cannot serve must say so, or its clients' watches would be silent while the group goes on. But if the group serves
+// nobody, they miss nothing, and to send them all away would only cost a wave of handshakes. Silence fits both cases, so it
+// proves nothing. Only two things count as evidence of a blackout:
+//
+//   - So many members are known not to serve, by their word or by their closed ports, that the rest are no majority.
+//   - Most of the gateways say that they cannot serve either, and none that it can: see witnesses.go.
+
+const (
+	// longestBlackout bounds the harm of false evidence, such as that of a firewall which answers for the replicas.
+	longestBlackout = 30 * time.Second
+	// Evidence lasts until a dial into the silence has been given up and made again, since others may find the group sooner.
+	evidenceLasts = firstWord + 2*longestPause
+	// movingTrips is the round trips that a move takes after its link is given up: to connect, and to look at the revocations.
+	movingTrips = 3
+)
+
+var errClosedPort = errors.New("connection refused")
+
+func (c *carrier) reviewBlackout(now time.Time) {
+	switch c.evidence = min(c.evidence, evidenceLasts) - tick; {
+	case c.steady() || c.outage >= longestBlackout:
+		c.evidence = 0
+	case !c.usable() && (c.lacksMajority(now) || c.world.othersAreOut()):
+		c.evidence = evidenceLasts
+	}
+	if c.current != nil {
+		c.path = c.current.quickest
+	}
+}
+
+// lacksMajority counts each member once. It goes by their own addresses, since a tunnel's closed port says nothing of a replica.
+func (c *carrier) lacksMajority(now time.Time) bool {
+	closed, confessed := 0, map[int32]bool{}
+	for _, address := range c.members {
+		linked := slices.ContainsFunc(c.links, func(l *link) bool { return l.address == address && l.grade() != dead })
+		if f := c.failures[address]; f.err == errClosedPort && now.Sub(f.at).Abs() < 2*longestPause && !linked {
+			closed++
+		}
+	}
+	for _, l := range c.links {
+		if l.grade() == troubled {
+			confessed[l.standing.Seat] = true
+		}
+	}
+	return len(c.members) > 0 && len(c.members)-closed-len(confessed) < c.majority
+}
