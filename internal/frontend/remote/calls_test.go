@@ -317,6 +317,7 @@ func TestSealsAreJudgedAndPresentedByAReplica(t *testing.T) {
 
 func TestANewLinkServesNothingOfAGroupThatWentBack(t *testing.T) {
 	story(t, 1, func(r *rig) {
+		r.addOthers("n") // so that the watch stays
 		g, p := r.gateway(), r.replicas[0]
 		w, written := g.watch("n", ""), do(g, put("breaker", "open"))
 		p.kill()
