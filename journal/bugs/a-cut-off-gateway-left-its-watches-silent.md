@@ -10,8 +10,9 @@
 The first alone was not enough, since a machine without power answers no packet. On evidence, streams stay, and a renewal that has failed is sent again when the gateway is ready, a thousand in each 100 ms.
 It is the client's own request, and is dropped if its stream ends, or once the gateway has been ready for 3 s since it came.
 Keelhaul's own watches, and stock ones that require a leader, rely on no evidence. They end in any outage, and their clients keep their connections.
+An outage now lasts until a replica has taken the gateway on. A story showed links that failed just after their greeting, and each passed for service.
 
-**Test.** `TestAWatchIsKeptOnlyOnEvidenceOfABlackout`, `TestEvidenceOfABlackoutDoesNotLast` and `TestAGatewayHoldsRenewalsThroughABlackout`, with the mutants `gwd` to `gwf`.
+**Test.** `TestAWatchIsKeptOnlyOnEvidenceOfABlackout`, `TestEvidenceOfABlackoutDoesNotLast`, `TestLinksThatFailAtOnceAreAnOutage` and `TestAGatewayHoldsRenewalsThroughABlackout`, with the mutants `gwd` and `gwe`.
 
 **Cost.** A cut that hits all gateways at once gives each the same bytes as a blackout does, so a plain stock watch can still be silent for 30 s. A gateway that knows no other ends its streams in a silent blackout.
 A client that waits only 5 s for a renewal still leaves by itself. With 3,000 controllers at three gateways on a busy machine, and no write for 8.7 s, 1,171 did so, and the gateways ended none.

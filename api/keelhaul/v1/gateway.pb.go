@@ -658,7 +658,9 @@ type Standing struct {
 	Manifest uint32   `protobuf:"varint,9,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	Members  []string `protobuf:"bytes,10,rep,name=members,proto3" json:"members,omitempty"`
 	// With the members: how many of them must serve for the group to.
-	Majority      uint32 `protobuf:"varint,11,opt,name=majority,proto3" json:"majority,omitempty"`
+	Majority uint32 `protobuf:"varint,11,opt,name=majority,proto3" json:"majority,omitempty"`
+	// It has passed this gateway's seals, and taken its marks.
+	Attached      bool `protobuf:"varint,12,opt,name=attached,proto3" json:"attached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -768,6 +770,13 @@ func (x *Standing) GetMajority() uint32 {
 		return x.Majority
 	}
 	return 0
+}
+
+func (x *Standing) GetAttached() bool {
+	if x != nil {
+		return x.Attached
+	}
+	return false
 }
 
 type JudgeRequest struct {
@@ -915,7 +924,7 @@ const file_keelhaul_v1_gateway_proto_rawDesc = "" +
 	"\awrapped\x18\x02 \x01(\fR\awrapped\x12%\n" +
 	"\x04fate\x18\x03 \x01(\x0e2\x11.keelhaul.v1.FateR\x04fate\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x14\n" +
-	"\x05check\x18\x05 \x01(\x06R\x05check\"\x94\x02\n" +
+	"\x05check\x18\x05 \x01(\x06R\x05check\"\xb0\x02\n" +
 	"\bStanding\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x14\n" +
 	"\x05check\x18\x02 \x01(\tR\x05check\x12\x12\n" +
@@ -928,7 +937,8 @@ const file_keelhaul_v1_gateway_proto_rawDesc = "" +
 	"\bmanifest\x18\t \x01(\rR\bmanifest\x12\x18\n" +
 	"\amembers\x18\n" +
 	" \x03(\tR\amembers\x12\x1a\n" +
-	"\bmajority\x18\v \x01(\rR\bmajority\"a\n" +
+	"\bmajority\x18\v \x01(\rR\bmajority\x12\x1a\n" +
+	"\battached\x18\f \x01(\bR\battached\"a\n" +
 	"\fJudgeRequest\x12\x1c\n" +
 	"\tpresented\x18\x01 \x03(\fR\tpresented\x12\x1d\n" +
 	"\n" +

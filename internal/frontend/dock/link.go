@@ -199,7 +199,7 @@ func (l *link) news(now time.Time) *pb.Standing {
 	manifest, group, name := config.Backend.Manifest(), config.Backend.Group(), config.Native.Group()
 	s := &pb.Standing{
 		Group: name, Check: pb.GroupCheck(config.Native.Group()), Seat: int32(group.Self), Leader: int32(group.Leader),
-		Weary: config.Weary(), Gateways: uint32(len(l.dock.Gateways())), Manifest: uint32(manifest),
+		Weary: config.Weary(), Gateways: uint32(len(l.dock.Gateways())), Manifest: uint32(manifest), Attached: l.feed.sieve != nil,
 	}
 	if err := l.trouble(); err != nil {
 		s.Trouble = err.Error()
@@ -223,7 +223,7 @@ func (l *link) trouble() error {
 }
 
 func sameStanding(a, b *pb.Standing) bool {
-	return a.Leader == b.Leader && a.Trouble == b.Trouble && a.Weary == b.Weary && a.Gateways == b.Gateways && a.Manifest == b.Manifest
+	return a.Leader == b.Leader && a.Trouble == b.Trouble && a.Weary == b.Weary && a.Gateways == b.Gateways && a.Manifest == b.Manifest && a.Attached == b.Attached
 }
 
 func addresses(group backend.Group) (urls []string, majority uint32) {

@@ -28,7 +28,7 @@ func (c *carrier) reviewBlackout(now time.Time) {
 	switch c.evidence = min(c.evidence, evidenceLasts) - tick; {
 	case c.steady() || c.outage >= longestBlackout:
 		c.evidence = 0
-	case !c.usable() && (c.lacksMajority(now) || c.world.othersAreOut()):
+	case c.outage > 0 && (c.lacksMajority(now) || c.world.othersAreOut()):
 		c.evidence = evidenceLasts
 	}
 	if c.current != nil {

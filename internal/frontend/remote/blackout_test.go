@@ -146,3 +146,15 @@ func TestAFarGatewayKeepsItsWatchesWhileItMoves(t *testing.T) {
 		r.sees(6*time.Second, w, "1")
 	})
 }
+
+func TestLinksThatFailAtOnceAreAnOutage(t *testing.T) {
+	story(t, 1, func(r *rig) {
+		r.roundTrip = 100 * ms
+		g, p := r.gateway(), r.replicas[0]
+		w := g.watch("n", "")
+		r.must(do(g, put("breaker", "open")).err)
+		p.kinship.Store(int32(backend.WentBack))
+		p.hangUp(&p.near)
+		r.within(1600*ms, "the watch is ended", w.ended)
+	})
+}

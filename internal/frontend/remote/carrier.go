@@ -95,8 +95,11 @@ func (c *carrier) tick(now time.Time) error {
 		}
 		return l.ended && len(l.calls) == 0
 	})
-	if c.outage = max(c.outage, 0) + tick; c.usable() {
+	// Links that fail as soon as they are used must not pass for service.
+	if c.usable() && (c.outage == 0 || c.current.standing.Attached) {
 		c.outage = 0
+	} else {
+		c.outage = max(c.outage, 0) + tick
 	}
 	if c.calm = min(c.calm, time.Minute) + tick; c.current.grade() != good {
 		c.calm = 0
@@ -137,6 +140,9 @@ func (c *carrier) trouble() error {
 		return c.unreachable()
 	case troubled:
 		return fmt.Errorf("no replica within reach can serve; %s says: %s", c.current.address, c.current.standing.Trouble)
+	}
+	if c.outage != 0 {
+		return fmt.Errorf("%s has yet to take this gateway on", c.current.address)
 	}
 	return nil
 }

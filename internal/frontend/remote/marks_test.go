@@ -183,6 +183,7 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	for seed := range uint64(6) {
 		story(t, 5, func(r *rig) {
 			r.roundTrip = []time.Duration{2 * ms, 40 * ms, 600 * ms}[seed%3]
+			r.addOthers("n") // so that no outage may end a watch
 			g, random := r.gateway(), rand.New(rand.NewPCG(seed, 0))
 			var calm atomic.Bool
 			var clients sync.WaitGroup
