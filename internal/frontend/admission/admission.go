@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	// The budget is patient, or in an overload prompt. Both grow for a group that is slow by itself.
-	patient, prompt = time.Second, 150 * time.Millisecond
+	// The budget is patient, or in an overload prompt. Both grow for a group that is slow by itself, up to longest.
+	patient, prompt, longest = time.Second, 150 * time.Millisecond, 3 * time.Second
+	// In an overload a renewal is too old only after so many budgets, long after all other calls are.
+	renewalBudgets = 3
 	// However slow the group is, calmRoom calls may wait, or in an overload leastRoom.
 	calmRoom, leastRoom = 640, 32
 	// So few calls make no queue. A longer wait than smooth shows one.
@@ -45,10 +47,12 @@ type Controller struct {
 	wait, delay time.Duration
 	// unexplained is for how long waits have been long in an overload, and draining what is left of a drain.
 	unexplained, draining time.Duration
-	// strain is for how long calls have been refused. overload and deafness are what is left of those.
-	strain, overload, deafness time.Duration
+	// strain is for how long calls have been refused. overload is what is left of one, and silence the time since an answer.
+	strain, overload, silence time.Duration
 	// These count since the last review.
 	batches, answered, refused int
+	// unqueued is set if one of those batches left when few calls waited.
+	unqueued bool
 }
 
 // A Call is all that is known of one before it is decoded.
@@ -56,8 +60,9 @@ type Call struct {
 	// Age counts from the first socket that it reached.
 	Age     time.Duration
 	Renewal bool
-	// Own is its client's part of the load.
-	Own Load
+	// Own is its client's part of the load, which so many Clients share.
+	Own     Load
+	Clients int
 }
 
 // A Load is the calls that have been admitted, and not answered.
@@ -92,62 +97,73 @@ func (c *Controller) Judge(call Call, ahead Load, standing Standing) Verdict {
 	if c.fits(call, ahead, standing) {
 		return Admit
 	}
-	if c.refused++; call.Renewal && call.Own.Renewals == 0 {
-		c.deafness = memory
-	}
-	if c.Overloaded() && standing == Abreast && c.refused%trickle != 0 {
+	if c.refused++; c.Overloaded() && standing == Abreast && c.refused%trickle != 0 {
 		return Refuse
 	}
 	return Retry
 }
 
-// fits counts a client's own calls again, in part, so that a flood stops short of the room that others need.
+// fits counts no more of any other client's calls than its own client would have. So a flood is refused first.
 func (c *Controller) fits(call Call, ahead Load, standing Standing) bool {
-	budget, least := patient+2*c.delay, calmRoom
+	counted := func(all, own int) int { return min(all, call.Clients*(own+1)) }
+	renewals, others := counted(ahead.Renewals, call.Own.Renewals), counted(ahead.Others, call.Own.Others)
+	budget, least := min(patient+2*c.delay, longest), calmRoom
 	if c.Overloaded() {
-		budget, least = max(prompt, 2*c.delay), leastRoom
+		budget, least = min(max(prompt, 2*c.delay), longest), leastRoom
 	}
-	whole := max(int(float64(cmp.Or(c.capacity, maxCapacity))*budget.Seconds()), least)
-	if c.draining > 0 {
+	whole := max(c.servedIn(budget), least)
+	spent := max(call.Age, 0).Seconds() / budget.Seconds()
+	switch {
+	case call.Renewal && c.silence > 2*budget: // In an outage it costs nothing to let it wait.
+		return true
+	case call.Renewal && !c.Overloaded(): // It keeps its lease even if nobody waits for the answer, so none is too old.
+		return renewals < whole
+	case call.Renewal: // A flood of them gets a third of their room, or it would take the other calls' too.
+		room := whole * 4 / 3
+		if c.draining > 0 {
+			room = c.servedIn(prompt / 2) // So short a queue cannot be taken for a delay that raises the budget.
+		}
+		return renewals+2*call.Own.Renewals < max(int(float64(room)*(1-spent/renewalBudgets)), least)
+	case c.draining > 0:
 		whole = leastRoom // Only a drained queue tells a slow group from a full one.
-	} else if standing == Lagging && c.wait > 2*prompt && !call.Renewal {
+	case standing == Lagging && c.wait > 2*prompt:
 		whole, least = leastRoom, leastRoom // Even an overloaded peer would be quicker.
 	}
-	room := int(float64(whole) * (1 - max(call.Age, 0).Seconds()/budget.Seconds()))
-	switch own := call.Own; {
-	case !call.Renewal: // A few pass at any age, or a starved machine would serve nobody.
-		return ahead.Others+(own.Others+own.Renewals)/4 < max(room-ahead.Renewals, room/8, least/8)
-	case c.Overloaded():
-		return ahead.Renewals+2*own.Renewals < max(room+whole/3, least)
-	default: // A renewal keeps its lease even if nobody waits for the answer, so none is too old.
-		return ahead.Renewals+own.Renewals/4 < whole
-	}
+	room := int(float64(whole) * (1 - spent))
+	// Renewals leave the others an eighth. A few pass at any age, or a starved machine would serve nobody.
+	return counted(ahead.Renewals+ahead.Others, call.Own.Renewals+call.Own.Others) < room || others < max(room/8, least/8, leastRoom/4)
+}
+
+func (c *Controller) servedIn(span time.Duration) int {
+	return int(float64(cmp.Or(c.capacity, maxCapacity)) * span.Seconds())
 }
 
 // Overloaded reports whether refusals have lasted.
 func (c *Controller) Overloaded() bool { return c.overload > 0 }
 
-// Deaf reports whether it has lately refused a renewal of a client that had none waiting. No client can bring that about with its own.
-func (c *Controller) Deaf() bool { return c.deafness > 0 }
-
 // Observe is told of each batch that is answered or times out, and of how many calls were waiting when it left.
 func (c *Controller) Observe(answered, waiting int, wait time.Duration) {
-	if c.batches, c.answered = c.batches+1, c.answered+answered; waiting <= few && answered > 0 {
+	unqueued := waiting <= few && answered > 0
+	c.batches, c.answered, c.unqueued = c.batches+1, c.answered+answered, c.unqueued || unqueued
+	switch {
+	case c.wait == 0 && answered > 0:
+		c.wait, c.delay = wait, wait
+	case unqueued:
 		c.wait = (min(c.wait, 2*wait) + wait) / 2
-	} else {
+	default:
 		c.wait += (wait - c.wait) / 8
 	}
-	// In an overload, even a few calls wait behind those of other replicas.
-	if c.wait < c.delay || waiting <= few && answered > 0 && !c.Overloaded() {
-		c.delay = c.wait
-	}
+	c.delay = min(c.delay, c.wait)
 }
 
 // Review ends a period.
 func (c *Controller) Review(elapsed time.Duration) {
 	elapsed = min(max(elapsed, Period/2), 2*Period) // a pause of the process is no lasting trouble
 	c.wait = bound(c.wait, maxWait)
-	c.delay, c.deafness = bound(c.delay, c.wait), bound(c.deafness-elapsed, memory)
+	c.delay = bound(c.delay, c.wait)
+	if c.silence = bound(c.silence, maxWait) + elapsed; c.answered > 0 {
+		c.silence = 0
+	}
 	c.reviewDelay(elapsed)
 	queued := c.batches != 0 && c.wait > max(smooth, c.delay*3/2)
 	if c.capacity = bound(c.capacity, maxCapacity); c.batches != 0 && c.draining == 0 { // a stall says nothing of it
@@ -168,13 +184,17 @@ func (c *Controller) Review(elapsed time.Duration) {
 	if c.strain >= onset {
 		c.strain, c.overload, c.draining = 0, memory, c.drainTime()
 	}
-	c.batches, c.answered, c.refused = 0, 0, 0
+	c.batches, c.answered, c.refused, c.unqueued = 0, 0, 0, false
 }
 
 // reviewDelay drains the queue if waits stay long, and takes what is left of them for the delay. The queue is
 // the whole group's. But all replicas see the same waits, and so drain it at about the same time.
 func (c *Controller) reviewDelay(elapsed time.Duration) {
 	c.unexplained, c.draining = bound(c.unexplained, time.Minute)+elapsed, bound(c.draining, c.drainTime())
+	// A few calls may have waited for a stall to end, or in an overload behind those of other replicas.
+	if c.unqueued && !c.Overloaded() {
+		c.delay = min(c.wait, c.delay+elapsed/2)
+	}
 	switch due := c.unexplained > drainEvery; {
 	case !c.Overloaded() || c.wait <= smooth:
 		c.unexplained, c.draining = 0, 0

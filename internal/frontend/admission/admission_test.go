@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 )
 
 func playAll(t *testing.T, scenes map[string]scene, judge func(*testing.T, *play)) {
@@ -34,13 +36,77 @@ func TestAnOverloadIsServedPromptlyAndEnds(t *testing.T) {
 	}, func(t *testing.T, p *play) {
 		const from = sceneBegins + 6000
 		got, possible := p.between(from, sceneEnds), p.possible()*(sceneEnds-from)/1000
-		// The renewals that fail are those of the moments in which the queue is drained, to measure the delay.
-		leastRenewed := map[bool]float64{false: 0.99, true: 0.85}[p.load > 2 || p.delay > 75]
+		leastRenewed := 0.99
+		if p.load > 2 { // Renewals alone would then take about all that they may have.
+			leastRenewed = 0.93
+		} else if p.delay > 75 {
+			leastRenewed = 0.98
+		}
 		well := p.wellAfter(sceneEnds, playEnds-giveUp)
 		if t.Log(got.prompt/possible, got.renewalsPrompt/got.renewals, well); got.prompt < 0.85*possible || got.renewalsPrompt < leastRenewed*got.renewals || well > 1000 {
 			t.Errorf("%+v, of a possible %.0f; it is well %d ms after the end", got, possible, well)
 		}
 	})
+}
+
+func TestAnOverloadIsServedPromptlyFromItsBeginning(t *testing.T) {
+	playAll(t, map[string]scene{
+		"twice the peak":     {peak: 11, load: 2, arrival: 0.1, delay: 45, jitter: 5},
+		"refusals are dear":  {peak: 5, load: 1.5, arrival: 0.3, delay: 55, jitter: 10},
+		"a little too much":  {peak: 8, load: 1.3, arrival: 0.2, delay: 45, jitter: 5},
+		"a group that's far": {peak: 5, load: 2, arrival: 0.1, delay: 100, jitter: 5},
+	}, func(t *testing.T, p *play) {
+		got, possible := p.between(sceneBegins, sceneBegins+20_000), 20*p.possible()
+		if got.prompt < 0.85*possible || got.renewals-got.renewalsServed > got.offered/40 || p.unwell() > 0 {
+			t.Errorf("%+v, of a possible %.0f; %.0f suffered afterwards", got, possible, p.unwell())
+		}
+	})
+}
+
+func TestAnOverloadIsServedFromAnyFigures(t *testing.T) {
+	scenes := map[string]scene{}
+	for _, n := range []int{math.MaxInt, math.MinInt, -1} {
+		d := time.Duration(n)
+		scenes[fmt.Sprint(n)] = scene{peak: 5, load: 2, arrival: 0.1, delay: 45, damaged: &Controller{n, d, d, d, d, d, d, d, n, n, n, true}}
+	}
+	playAll(t, scenes, func(t *testing.T, p *play) {
+		if got := p.between(sceneBegins, sceneBegins+20_000); got.prompt < got.offered/3 || p.unwell() > 0 {
+			t.Errorf("%+v, and %.0f suffered afterwards", got, p.unwell())
+		}
+	})
+}
+
+func TestMostCallsArePromptDespiteTrouble(t *testing.T) {
+	playAll(t, map[string]scene{
+		"a jittery group, near its peak": {peak: 6, load: 0.8, arrival: 0.45, delay: 80, jitter: 35},
+		"an outage":                      {peak: 8, load: 0.8, arrival: 0.3, delay: 45, outage: 5000},
+		"an outage that leaves it slow":  {peak: 11, load: 0.5, arrival: 0.25, delay: 45, outage: 3000, slower: 170},
+	}, func(t *testing.T, p *play) {
+		if got := p.between(sceneBegins, sceneBegins+20_000); got.prompt < got.offered/2 || p.unwell() > 0 {
+			t.Errorf("%+v, and %.0f suffered afterwards", got, p.unwell())
+		}
+	})
+}
+
+// A second of calls has been admitted by then, and a renewal could only wait behind those.
+func TestKnownBugRenewalsAreRefusedAsAnOverloadBegins(t *testing.T) {
+	t.Parallel()
+	var wrong error
+	got := scene{peak: 11, load: 2, arrival: 0.1, delay: 45, jitter: 5}.play().between(sceneBegins, sceneBegins+20_000)
+	if failed := got.renewals - got.renewalsServed; failed > got.offered/100 {
+		wrong = fmt.Errorf("%.0f of %.0f renewals failed", failed, got.renewals)
+	}
+	knownbug.Shows(t, wrong)
+}
+
+// Merely to refuse this load takes 96% of the processor, so its copies pile up in the sockets.
+func TestKnownBugAHopelessOverloadOutlastsItsLoad(t *testing.T) {
+	t.Parallel()
+	var wrong error
+	if p := (scene{peak: 4, load: 4, arrival: 0.24, delay: 45}).play(); p.unwell() > 0 {
+		wrong = fmt.Errorf("%.0f calls suffered afterwards", p.unwell())
+	}
+	knownbug.Shows(t, wrong)
 }
 
 func TestALoadThatCanBeServedIs(t *testing.T) {
@@ -59,8 +125,8 @@ func TestALoadThatCanBeServedIs(t *testing.T) {
 		"that, with no copies":    {peak: 5, load: 0.2, arrival: 0.2, delay: 45, pause: 2000, clients: stock},
 		"a short outage":          {peak: 5, load: 0.2, arrival: 0.2, delay: 45, outage: 2000},
 	}, func(t *testing.T, p *play) {
-		if p.failed() > 0 {
-			t.Errorf("%.0f calls failed", p.failed())
+		if p.failed() > 0 || p.delay < inTime && p.unwell() > 0 {
+			t.Errorf("%.0f calls failed, and %.0f suffered afterwards", p.failed(), p.unwell())
 		}
 	})
 }
@@ -84,13 +150,6 @@ func TestAStallNearThePeakIsOverInFiveSeconds(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestAJitteryGroupNearItsPeakServesMostCallsPromptly(t *testing.T) {
-	p := scene{peak: 6, load: 0.8, arrival: 0.45, delay: 80, jitter: 35}.play()
-	if got, after := p.between(sceneBegins, sceneEnds), p.between(sceneEnds+4000, playEnds); got.prompt < got.offered/2 || after.served < after.offered {
-		t.Errorf("%+v, and afterwards %+v", got, after)
-	}
 }
 
 func TestAGroupThatAnOutageLeavesSlowIsNotTakenForFull(t *testing.T) {
@@ -135,6 +194,9 @@ func TestFewCallsAreReadInALongOutage(t *testing.T) {
 			t.Errorf("%d calls are read in second %d", p.read[second], second)
 		}
 	}
+	if p.renewalsRefused > 0 {
+		t.Errorf("%d renewals are not let wait", p.renewalsRefused)
+	}
 }
 
 // This is the claim of docs/CONVERGENCE.md.
@@ -148,7 +210,7 @@ func TestTheLoadComesBackFromAnyState(t *testing.T) {
 		span := func() time.Duration { return time.Duration(number()) }
 		s := scene{
 			seed: seed, peak: 2 + 6*random.Float64(), load: 0.1 + 0.7*random.Float64(), arrival: 0.1, delay: 8 + random.IntN(60), clients: manner(random.IntN(2)),
-			damaged: &Controller{number(), span(), span(), span(), span(), span(), span(), span(), number(), number(), number()},
+			damaged: &Controller{number(), span(), span(), span(), span(), span(), span(), span(), number(), number(), number(), seed%2 == 0},
 		}
 		s.peers = random.IntN(3)
 		s.usual, s.unread, s.admitted = s.load, random.IntN(int(20_000*s.peak)), random.IntN(16<<10)
@@ -160,55 +222,10 @@ func TestTheLoadComesBackFromAnyState(t *testing.T) {
 		if copies := 1 / p.load; p.clients == hasty && math.Abs(copies/math.Round(copies)-1) < 0.05 {
 			p.lateIsWell = true
 		}
-		if well := p.wellAfter(sceneBegins, playEnds-giveUp); well > 10_000+2*backlog || p.replicas[0].Overloaded() || p.replicas[0].Deaf() {
+		if well := p.wellAfter(sceneBegins, playEnds-giveUp); well > 10_000+2*backlog || p.replicas[0].Overloaded() {
 			t.Errorf("with %d ms of backlog it is well after %d ms, and ends as %+v", backlog, well, p.replicas[0])
 		} else {
 			t.Log("beyond twice the backlog:", well-2*backlog)
 		}
 	})
-}
-
-// room counts the calls of no age that may wait, each of another client's.
-func (c Controller) room(standing Standing) (ahead int) {
-	for c.Judge(Call{}, Load{Others: ahead}, standing) == Admit {
-		ahead++
-	}
-	return ahead
-}
-
-func TestAQueueSoLongThatAllOfItExpiresIsCut(t *testing.T) {
-	c := Controller{capacity: 16 << 10}
-	for range 10 {
-		c.Observe(0, c.room(Abreast), 3500*time.Millisecond)
-		c.Review(Period)
-	}
-	if room := c.room(Abreast); room != calmRoom {
-		t.Errorf("%d calls may wait", room)
-	}
-}
-
-func TestAReplicaThatLagsKeepsItsClientsOnlyWhileItForwardsQuickly(t *testing.T) {
-	const offered = 2000 // in a second
-	for wait, keeps := range map[time.Duration]bool{50 * time.Millisecond: true, time.Second: false} {
-		var c Controller
-		wanted := int(offered * wait.Seconds())
-		for range 100 {
-			waiting := min(wanted, c.room(Lagging))
-			c.Observe(int(time.Duration(waiting)*Period/wait), waiting, wait)
-			c.Review(Period)
-		}
-		if room := c.room(Lagging); keeps && room < wanted || !keeps && room > leastRoom {
-			t.Errorf("with waits of %v, %d calls may wait", wait, room)
-		}
-	}
-}
-
-func TestAStarvedMachineServesAFewCallsOfAnyAge(t *testing.T) {
-	for _, c := range []Controller{{}, {capacity: 1}, {capacity: 1, overload: memory}} {
-		for _, renewal := range []bool{false, true} {
-			if c.Judge(Call{Age: time.Hour, Renewal: renewal}, Load{Renewals: 3, Others: 3}, Lagging) != Admit {
-				t.Errorf("%+v refuses, and renewal is %v", c, renewal)
-			}
-		}
-	}
 }

@@ -90,8 +90,10 @@ type play struct {
 	// tallies has one for each tenth of a second. renewed counts the answers to renewals, by when they came.
 	tallies [playEnds / 100]tally
 	renewed [playEnds / 100]int
-	// read counts the calls that were admitted in each second.
+	// read counts the calls, but for renewals, that were admitted in each second.
 	read [playEnds / 1000]int
+	// renewalsRefused counts those that were not admitted in the outage.
+	renewalsRefused int
 }
 
 func millis(n int) time.Duration { return time.Duration(n) * time.Millisecond }
@@ -186,8 +188,9 @@ func (r *replica) count(c *call, sign int) {
 
 func (p *play) admit(c *call, r *replica) {
 	p.queue = append(p.queue, waiting{c, r, p.now, r.waiting.Renewals + r.waiting.Others})
-	r.count(c, 1)
-	p.read[p.now/1000]++
+	if r.count(c, 1); !c.renewal {
+		p.read[p.now/1000]++
+	}
 }
 
 // readSockets spends some credit as package rpc does. The line gets at least half.
@@ -226,10 +229,13 @@ func (p *play) judge(s *socket) {
 		if c.flood {
 			own = s.at.flooding
 		}
-		if verdict := s.at.Judge(Call{age, c.renewal, own}, s.at.waiting, Abreast); verdict == Admit {
+		// Each call but the flood's is of another client.
+		flooding := s.at.flooding.Renewals + s.at.flooding.Others
+		clients := s.at.waiting.Renewals + s.at.waiting.Others - flooding + min(flooding, 1)
+		if verdict := s.at.Judge(Call{age, c.renewal, own, clients}, s.at.waiting, Abreast); verdict == Admit {
 			p.admit(c, s.at)
-		} else {
-			p.refuse(c, verdict)
+		} else if p.refuse(c, verdict); c.renewal && p.now < sceneBegins+p.outage {
+			p.renewalsRefused++
 		}
 	}
 	s.calls, s.heard = s.calls[:0], p.now
@@ -366,6 +372,12 @@ func (p *play) between(from, to int) (sum tally) {
 func (p *play) failed() float64 {
 	all := p.between(0, playEnds)
 	return all.offered - all.served
+}
+
+// unwell counts the calls that were not prompt, from four seconds after the scene.
+func (p *play) unwell() float64 {
+	after := p.between(sceneEnds+4000, sceneEnds+6000)
+	return after.offered - after.prompt
 }
 
 // wellAfter is how long after a time 99% of each second's calls were served, and promptly if the group is near.

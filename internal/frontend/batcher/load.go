@@ -35,14 +35,19 @@ func nameOf(client *backend.Client) string {
 func (b *Batcher) add(sign int, calls ...call) {
 	for i := range calls {
 		c, name := &calls[i], nameOf(calls[i].client)
-		b.load, b.loads[name] = b.load.with(sign, c), b.loads[name].with(sign, c)
+		b.load = b.with(sign, c)
+		if own := b.loads[name].with(sign, c); own.requests() > 0 {
+			b.loads[name] = own
+		} else {
+			delete(b.loads, name)
+		}
 	}
 }
 
 // judge applies the rule for overload to a request that begins a call, and the limits on memory to all.
 func (b *Batcher) judge(request *backend.Request, own load, standing admission.Standing, now time.Time) error {
 	if !request.Arrived.IsZero() {
-		switch b.admission.Judge(admission.Call{Age: now.Sub(request.Arrived), Renewal: request.Renewal, Own: own.Load}, b.Load, standing) {
+		switch b.admission.Judge(admission.Call{Age: now.Sub(request.Arrived), Renewal: request.Renewal, Own: own.Load, Clients: len(b.loads)}, b.Load, standing) {
 		case admission.Retry:
 			return errNoRoom
 		case admission.Refuse:
@@ -70,6 +75,3 @@ func (b *Batcher) Precheck(request backend.Request) error {
 	b.Metrics.Refused.Inc()
 	return err
 }
-
-// TurnsAway reports whether renewals have been refused in the last 2 s, through no fault of their clients'. It takes no lock.
-func (b *Batcher) TurnsAway() bool { return b.turnsAway.Load() }

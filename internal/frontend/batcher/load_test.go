@@ -32,6 +32,7 @@ func overload(b *Batcher) {
 			_ = b.Precheck(old())
 		}
 		b.reviewed = time.Now().Add(-admission.Period)
+		b.queues[writes].since = time.Now()
 		b.Expire(time.Now())
 	}
 }
@@ -75,7 +76,7 @@ func TestRefusalsBecomeFinalUnlessAnotherReplicaIsBetterOff(t *testing.T) {
 	}
 }
 
-func TestAFloodLeavesRoomForOthersAndDoesNotCountAsTurningThemAway(t *testing.T) {
+func TestAFloodLeavesRoomForOthers(t *testing.T) {
 	for _, request := range []backend.Request{{}, {Wrapped: make([]byte, 1<<20)}, {Renewal: true}, {Arrived: time.Now()}, {Arrived: time.Now(), Renewal: true}} {
 		b, _ := newBatcher()
 		b.admission.Observe(1, 1, time.Millisecond)
@@ -86,13 +87,22 @@ func TestAFloodLeavesRoomForOthersAndDoesNotCountAsTurningThemAway(t *testing.T)
 		if _, err := b.enqueue(request, ignore); err != nil {
 			t.Errorf("%d bytes, renewal %v: %v", len(request.Wrapped), request.Renewal, err)
 		}
-		if b.Expire(time.Now()); b.TurnsAway() {
-			t.Error("one client makes it say that it turns clients away")
+	}
+}
+
+func TestAFloodThatWasAdmittedBeforeAnOverloadLeavesRoomForOthers(t *testing.T) {
+	b, _ := newBatcher()
+	fill(b, backend.Request{Arrived: time.Now(), Client: &backend.Client{Name: "flood"}})
+	overload(b)
+	for _, request := range []backend.Request{old(), {Arrived: time.Now()}} {
+		request.Client = &backend.Client{Name: "modest"}
+		if _, err := b.enqueue(request, ignore); err != nil {
+			t.Error(err)
 		}
 	}
 }
 
-func TestItSaysWhileItTurnsRenewalsAway(t *testing.T) {
+func TestRenewalThatFindsNoRoomInABurstMayBeSentAgain(t *testing.T) {
 	b, _ := newBatcher()
 	b.admission.Observe(1, 1, time.Millisecond)
 	b.Expire(time.Now())
@@ -101,20 +111,14 @@ func TestItSaysWhileItTurnsRenewalsAway(t *testing.T) {
 		_, err = b.enqueue(backend.Request{Renewal: true, Arrived: time.Now(), Client: &backend.Client{Name: fmt.Sprint(i)}}, ignore)
 	}
 	// Told that there are too many requests, its client would give up.
-	if b.Expire(time.Now()); !b.TurnsAway() || errors.Is(err, backend.ErrOverloaded) {
-		t.Errorf("it says %v, and the refusal is: %v", b.TurnsAway(), err)
+	if !errors.Is(err, backend.ErrRefused) || errors.Is(err, backend.ErrOverloaded) {
+		t.Error(err)
 	}
 	backend.Urgent{Backend: submitsTo{batcher: b}}.Submit(backend.Request{ReadOnly: true, Arrived: time.Now()}, func(_ backend.Reply, err error) {
 		if err == errNoRoom {
 			t.Error("the replica's own read is refused")
 		}
 	})
-	for i := range 21 {
-		b.Expire(time.Now().Add(time.Duration(i+1) * admission.Period))
-	}
-	if b.TurnsAway() {
-		t.Error("it still says so after two seconds")
-	}
 }
 
 type submitsTo struct {

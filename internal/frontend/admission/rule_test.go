@@ -1,0 +1,180 @@
+package admission
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+)
+
+// room counts the calls of no age that may wait, each of another client's.
+func (c Controller) room(standing Standing) (ahead int) {
+	for c.Judge(Call{Clients: ahead}, Load{Others: ahead}, standing) == Admit {
+		ahead++
+	}
+	return ahead
+}
+
+func TestAQueueSoLongThatAllOfItExpiresIsCut(t *testing.T) {
+	c := Controller{capacity: 16 << 10}
+	for range 10 {
+		c.Observe(0, c.room(Abreast), 3500*time.Millisecond)
+		c.Review(Period)
+	}
+	if room := c.room(Abreast); room != calmRoom {
+		t.Errorf("%d calls may wait", room)
+	}
+}
+
+func TestAReplicaThatLagsKeepsItsClientsOnlyWhileItForwardsQuickly(t *testing.T) {
+	const offered = 2000 // in a second
+	for wait, keeps := range map[time.Duration]bool{50 * time.Millisecond: true, time.Second: false} {
+		var c Controller
+		wanted := int(offered * wait.Seconds())
+		for range 100 {
+			waiting := min(wanted, c.room(Lagging))
+			c.Observe(int(time.Duration(waiting)*Period/wait), waiting, wait)
+			c.Review(Period)
+		}
+		if room := c.room(Lagging); keeps && room < wanted || !keeps && room > leastRoom {
+			t.Errorf("with waits of %v, %d calls may wait", wait, room)
+		}
+	}
+}
+
+func TestAStarvedMachineServesAFewCallsOfAnyAge(t *testing.T) {
+	for _, c := range []Controller{{}, {capacity: 1}, {capacity: 1, overload: memory}} {
+		for _, renewal := range []bool{false, true} {
+			if c.Judge(Call{Age: time.Hour, Renewal: renewal, Clients: 6}, Load{Renewals: 3, Others: 3}, Lagging) != Admit {
+				t.Errorf("%+v refuses, and renewal is %v", c, renewal)
+			}
+		}
+	}
+}
+
+// A counter is a queue with no sockets or retries, which serves ten calls a millisecond.
+type counter struct {
+	Controller
+	waiting, steps int
+}
+
+// offer returns how many calls were refused, and the wait at the end.
+func (q *counter) offer(perMilli int, length time.Duration) (refused int, wait time.Duration) {
+	const served = 10
+	for range length / time.Millisecond {
+		for range perMilli {
+			if q.Judge(Call{Clients: q.waiting}, Load{Others: q.waiting}, Abreast) == Admit {
+				q.waiting++
+			} else {
+				refused++
+			}
+		}
+		wait = millis(q.waiting) / served
+		q.Observe(min(q.waiting, served), q.waiting, wait)
+		if q.waiting, q.steps = max(q.waiting-served, 0), q.steps+1; q.steps%100 == 0 {
+			q.Review(Period)
+		}
+	}
+	return refused, wait
+}
+
+func TestABurstIsTakenAndAnOverloadRefused(t *testing.T) {
+	for _, n := range []int{0, math.MaxInt, math.MinInt} {
+		q := counter{Controller: Controller{capacity: n, refused: n}}
+		q.offer(5, 5*time.Second)
+		if refused, _ := q.offer(25, 100*time.Millisecond); refused > 0 {
+			t.Errorf("%d of a burst were refused", refused)
+		}
+		q.offer(5, time.Second)
+		if refused, wait := q.offer(20, 2500*time.Millisecond); refused == 0 || wait > 400*time.Millisecond {
+			t.Errorf("as the overload has begun %d were refused, and the rest wait %v", refused, wait)
+		}
+		q.offer(20, 500*time.Millisecond)
+		for range 10_000 {
+			if _, wait := q.offer(20, time.Millisecond); wait > 160*time.Millisecond {
+				t.Fatalf("in a lasting overload calls wait %v", wait)
+			}
+		}
+		if _, wait := q.offer(5, time.Second); wait > time.Millisecond {
+			t.Errorf("a second after the overload calls wait %v", wait)
+		}
+	}
+}
+
+func TestRefusalsStayFinalThroughASpurtAndInviteAgainAfterACalm(t *testing.T) {
+	var q counter
+	verdict := func() Verdict { return q.Judge(Call{Age: time.Hour, Clients: 1000}, Load{Others: 1000}, Abreast) }
+	if q.offer(5, time.Second); verdict() != Retry {
+		t.Error("the first refusal is final")
+	}
+	q.offer(20, 5*time.Second)
+	young := q.room(Abreast)
+	if q.Judge(Call{Age: prompt / 2, Clients: young}, Load{Others: young / 2}, Abreast) == Admit {
+		t.Errorf("an old call has over half of a young one's room for %d", young)
+	}
+	q.Observe(3000, young, prompt)
+	for range 4 {
+		q.Review(Period)
+	}
+	if !q.Overloaded() || q.room(Abreast) < young {
+		t.Errorf("after a spurt it is %+v", q)
+	}
+	if q.offer(5, 3*time.Second); verdict() != Retry {
+		t.Error("refusals are final after three calm seconds")
+	}
+}
+
+func TestDelayThatIsNotTheLoadsCostsNoRefusals(t *testing.T) {
+	const rate = 20_000
+	var c Controller
+	for _, wait := range slices.Concat(slices.Repeat([]int{190}, 200), slices.Repeat([]int{300}, 10), []int{40}) {
+		waiting := rate * wait / 1000
+		if c.Judge(Call{Clients: waiting}, Load{Others: waiting}, Abreast) != Admit {
+			t.Fatalf("a call is refused at a wait of %d ms, by %+v", wait, c)
+		}
+		c.Observe(rate/10, waiting, millis(wait))
+		c.Review(Period)
+	}
+}
+
+func TestEachKindOfCallHasItsRoom(t *testing.T) {
+	c := Controller{capacity: 8000, overload: memory}
+	var load Load
+	admits := func(renewal bool) bool {
+		return c.Judge(Call{Renewal: renewal, Clients: load.Renewals + load.Others}, load, Abreast) == Admit
+	}
+	for admits(true) {
+		load.Renewals++
+	}
+	for admits(false) {
+		load.Others++
+	}
+	if load != (Load{Renewals: 1600, Others: 150}) {
+		t.Errorf("%+v are admitted", load)
+	}
+}
+
+// A flood was admitted while there was room. Its calls are costly, so now there is far less.
+func TestOnlyThoseWhoHoldLessThanTheirSharePassAFullQueue(t *testing.T) {
+	for _, test := range []struct {
+		heavy   []int
+		crowd   int
+		flooded bool
+	}{
+		{[]int{3000}, 2, true}, {[]int{5000, 4000, 1000}, 1, true}, {[]int{1500}, 20, false}, {nil, 20, false},
+	} {
+		c, held := Controller{capacity: 4000, overload: memory}, slices.Concat(test.heavy, slices.Repeat([]int{test.crowd}, 100))
+		total := 0
+		for _, own := range held {
+			total += own
+		}
+		for client, own := range held {
+			for _, kind := range []func(int) Load{func(n int) Load { return Load{Others: n} }, func(n int) Load { return Load{Renewals: n} }} {
+				call := Call{Renewal: kind(1).Renewals > 0, Own: kind(own), Clients: len(held)}
+				if admitted := c.Judge(call, kind(total), Abreast) == Admit; admitted != (test.flooded && client >= len(test.heavy)) {
+					t.Fatalf("%+v: %+v is judged wrongly", test, call)
+				}
+			}
+		}
+	}
+}
