@@ -106,3 +106,22 @@ func TestDamagedParcelSkipsNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestAWatchIsChargedForItsKeysWhileItWaitsToBegin(t *testing.T) {
+	tell(t, func(s *fixture) {
+		controller := access.New(access.Config{})
+		stream, _ := s.carried(controller)
+		defer stream.End(nil)
+		before, key, created := controller.Held().Passing, make([]byte, 1<<20), make(chan error)
+		s.with(func() { s.roundTrip = time.Second })
+		go func() { created <- stream.Create(Spec{Key: key}) }()
+		synctest.Wait()
+		// The decoded request, its clone and the two bounds each have the key.
+		if held := controller.Held().Passing - before; held < 4*int64(len(key)) {
+			s.Errorf("it is charged %d bytes while it waits", held)
+		}
+		if s.must(<-created); controller.Held().Passing != before {
+			s.Error("the charge has outlasted the wait")
+		}
+	})
+}
