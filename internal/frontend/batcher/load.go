@@ -1,6 +1,7 @@
 package batcher
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/frontend/admission"
@@ -28,7 +29,7 @@ func nameOf(client *backend.Client) string {
 	if client == nil {
 		return ""
 	}
-	return client.Name
+	return cmp.Or(client.Share, client.Name)
 }
 
 // add adds calls to the totals, or subtracts them if sign is -1.
