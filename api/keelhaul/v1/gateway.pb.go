@@ -222,7 +222,7 @@ type Envelope struct {
 	// A seal to Present to whichever replica runs the request.
 	Proof []byte `protobuf:"bytes,8,opt,name=proof,proto3" json:"proof,omitempty"`
 	// How long the call has been at the gateway. No overload refuses one with none, which is a later step
-	// of a call, or one of the reads by which the gateway stays in touch.
+	// of a call, or one of the reads by which the gateway stays in touch. That holds only if the gateway has all rights.
 	Age           uint32 `protobuf:"varint,9,opt,name=age,proto3" json:"age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

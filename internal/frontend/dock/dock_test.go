@@ -2,10 +2,17 @@ package dock
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/batcher"
 	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi"
 	"github.com/keelhaul/keelhaul/internal/frontend/sieve"
 	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
@@ -75,6 +82,42 @@ func FuzzUpward(f *testing.F) {
 			if opened, err := pb.UnwrapRequest(wrapped); code == pb.Error_ERROR_NONE && err == nil && request.ReadOnly && !kvapi.ReadOnly(opened) {
 				t.Errorf("%v passes for a read", opened)
 			}
+		}
+	})
+}
+
+// stalled takes no batch.
+type stalled struct{}
+
+func (stalled) Refusal() error               { return nil }
+func (stalled) Condition() batcher.Condition { return batcher.Condition{} }
+func (stalled) Wake()                        {}
+
+func TestAStolenGatewayGetsOneShareUnderAnyNamesAndAges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := batcher.New(stalled{}, prometheus.NewRegistry())
+		admits := func(name string, waited time.Duration, gateway string) (admitted bool) {
+			request := backend.Request{Wrapped: []byte{0}, Client: &backend.Client{Name: name}}
+			rank(&request, 0, time.Now().Add(-waited), gateway, true)
+			admitted = true
+			b.Submit(request, func(backend.Reply, error) { admitted = false })
+			return admitted
+		}
+		for i := range 1 << 16 {
+			admits(fmt.Sprint("rtu-12-", i), 0, "gw-12")
+		}
+		if !admits("rtu-13-1", 0, "gw-13") || !admits("", 0, "gw-12") {
+			t.Error("it has shut others out")
+		}
+		b = batcher.New(stalled{}, prometheus.NewRegistry())
+		late := 0
+		for i := range 1000 {
+			if admits(fmt.Sprint("rtu-12-", i), time.Minute, "gw-12") {
+				late++
+			}
+		}
+		if late > 100 {
+			t.Errorf("%d calls that claim no age were admitted a minute late", late)
 		}
 	})
 }
