@@ -54,8 +54,9 @@ func (s *scene) expectEachSecond(times []time.Time, count int) {
 			s.Errorf("%v passed between two pulses", gap)
 		}
 	}
-	if len(times) != count {
-		s.Errorf("%d pulses came, want %d", len(times), count)
+	// A pulse may be up to an interval late, and so fall on either side of an end of the span.
+	if len(times) < count-1 || len(times) > count+1 {
+		s.Errorf("%d pulses came, want about %d", len(times), count)
 	}
 }
 
@@ -76,7 +77,7 @@ func TestAConnectionsCallsPulseTogetherOnceASecondUntilTheyEnd(t *testing.T) {
 				t.Error("the loop still pulses for calls that have ended")
 			}
 		})
-		s.expectEachSecond(s.pulsesIn(3, s.openPulsing(5))[0], 3)
+		s.expectEachSecond(s.pulsesIn(5, s.openPulsing(5))[0], 5)
 	})
 }
 
