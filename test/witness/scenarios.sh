@@ -299,7 +299,7 @@ prefix_restore() {
 	operate get --prefix own/ >"$GROUP/saved"; operate backup "$GROUP/backup" >>"$RUN/operated" 2>&1
 	{ operate del --prefix own/; "${own[@]}" --size 1MB --rate 300 --duration 2s --warm-up 0s; operate put own/new 1; } >>"$RUN/operated" 2>&1
 	sleep 8; four=$(leader); four+=" $(others 3 $four)"
-	operate restore "$GROUP/backup" --prefix own/ --replace >>"$RUN/operated" 2>&1 &
+	operate restore "$GROUP/backup" --prefix own/ --replace --not-counters >>"$RUN/operated" 2>&1 &
 	local restore=$!
 	sleep 1; crash $four; wait $restore || breach "the restore failed"
 	start $four
