@@ -65,7 +65,7 @@ Those that connected again had a renewal fail. Their watches would have gone on.
 
 The witness judged a run through three gateways that were paused, killed, deprived of their replicas, given random bytes at 960 places, and left through a power cut. Every check held, over 65,729 answered calls.
 A second run, of 117,388, added a partition and a power cut on old disks. All held but `producers`: after that announced loss, two writes of the Go client were refused as `ErrSequenceLost`.
-The manual promises that refusal, but the judge takes any that names a sequence for a fault. We left the judge as it is.
+The manual promises that refusal, and [the judge was wrong](../bugs/the-witness-blamed-a-promised-refusal.md).
 
 ## What is left
 
