@@ -44,3 +44,31 @@ func TestADamagedPledgeIsGivenAgain(t *testing.T) {
 		}
 	}
 }
+
+// A pledge that ended with the call would count towards a majority for one change, and then for its rival.
+func TestAPledgeThatCannotBeStoredIsNotGiven(t *testing.T) {
+	dir, _ := mustInit(t, Plan{Replicas: 3})
+	authority, err := OpenAuthority(dir)
+	check(t, err)
+	maker, founding, err := authority.Manifests()
+	check(t, err)
+	first, err := maker.Propose(founding.Remove(2, false))
+	check(t, err)
+	rival, err := maker.Propose(founding.Remove(1, false))
+	check(t, err)
+	member := mustLoad(t, Path(dir, 0))
+
+	obstacle := member.kept(pledgeFile) + ".new"
+	check(t, os.MkdirAll(obstacle, 0o700))
+	for _, proposal := range [][]byte{first, rival} {
+		if given := member.Pledge(proposal); given != nil {
+			t.Errorf("it cannot write, and pledges itself to %q", given)
+		}
+	}
+	check(t, os.Remove(obstacle))
+	for _, proposal := range [][]byte{first, rival, nil} {
+		if given := member.Pledge(proposal); !bytes.Equal(given, first) {
+			t.Errorf("offered %q, it pledges itself to %q", proposal, given)
+		}
+	}
+}
