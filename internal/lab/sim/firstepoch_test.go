@@ -70,12 +70,12 @@ func TestTicketsThatComeBackHideNoLoss(t *testing.T) {
 	})
 }
 
-// The clocks are right. But a first epoch waits for no new second, so only the draw orders two that share one.
-func TestKnownBugAFirstEpochThatIsDrawnTwiceInOneSecondCanFall(t *testing.T) {
+// Whole machines go back as fast as they can, so only the clock orders their epochs.
+func TestFirstEpochsInQuickSuccessionRise(t *testing.T) {
 	tell(t, Options{Replicas: 1}, func(g *stage) {
 		g.AllowUntracedLoss()
 		n, epochs := g.nodes[0], []uint64{g.first}
-		for range 40 {
+		for range 10 {
 			g.checker.judgeFrom, g.clients = never, clients{}
 			n.cutPower()
 			g.LoseLandmarks(n)
@@ -87,6 +87,6 @@ func TestKnownBugAFirstEpochThatIsDrawnTwiceInOneSecondCanFall(t *testing.T) {
 			epochs = append(epochs, g.Put("feeder/7").stamp.epoch)
 		}
 		n.config.FirstStart = nil
-		g.Should(slices.IsSorted(epochs), "the epochs are %v", epochs)
+		g.Demand(slices.IsSorted(epochs) && len(slices.Compact(slices.Clone(epochs))) == len(epochs), "the epochs are %v", epochs)
 	})
 }
