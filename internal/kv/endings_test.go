@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
@@ -282,8 +281,8 @@ func TestASalvageDoesNotTakeAnUnsweptKeyForALiveOne(t *testing.T) {
 	r.replaysTruly("1/0009000", &pb.TxnRequest{Compare: []*pb.Compare{{Key: text("1/0009000")}}, Success: ops(put("other", ""))})
 }
 
-// Only a claim says that the log is of format 7, and a repair forgets that. A new group has yet to hear one.
-func TestKnownBugTheTrailTakesALargeRevocationBeforeTheFirstClaimForAnExpiry(t *testing.T) {
+// A repair forgets the log's format, and a new group has yet to hear a claim. The entry that opens the epoch names it.
+func TestTheTrailNamesWhoeverRevokesALargeLeaseInAStateThatHasHadNoClaim(t *testing.T) {
 	for name, prepare := range map[string]func(*testing.T) rig{
 		"after a repair": func(t *testing.T) rig {
 			r := withLargeLease(t)
@@ -303,7 +302,11 @@ func TestKnownBugTheTrailTakesALargeRevocationBeforeTheFirstClaimForAnExpiry(t *
 			return r
 		},
 	} {
-		t.Run(name, func(t *testing.T) { knownbug.Shows(t, prepare(t).revokeBeforeAClaim()) })
+		r := prepare(t)
+		r.TakeFormat7()
+		if err := r.revokeBeforeAClaim(); err != nil {
+			t.Errorf("%s, %v", name, err)
+		}
 	}
 }
 

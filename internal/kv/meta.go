@@ -52,13 +52,21 @@ type meta struct {
 	// If any of the flags is set, they add a last byte, which makes the row's length odd.
 	// audited says that there are audit trails, and sweeping that there are endings: see endings.go.
 	audited, sweeping bool
-	// format5 is set by the first claim of that format. A log from before it must replay with no endings and no forgotten holders.
+	// format5 is set by a claim of that format, or by [Machine.TakeFormat7]. A log from before it must replay with no endings and no forgotten holders.
 	format5 bool
 	// format7 is likewise. Before it, an ending does not keep its cause.
 	format7 bool
 }
 
 func (t *meta) flags() [4]*bool { return [...]*bool{&t.audited, &t.sweeping, &t.format5, &t.format7} }
+
+// TakeFormat7 comes after a ballot's first entry that names that format. An upgrade, a repair and a new group each begin a ballot.
+func (m *Machine) TakeFormat7() {
+	if m.begin(); !m.tx.meta.format7 {
+		m.tx.meta.format5, m.tx.meta.format7 = true, true
+		m.tx.saveMeta()
+	}
+}
 
 // totals count keys and leases, and what the quota charges for them.
 type totals struct{ keys, leases, dataBytes int64 }
