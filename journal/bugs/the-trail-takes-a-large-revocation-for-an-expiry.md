@@ -14,6 +14,5 @@ would throw away a whole slice. That could put a limited client so far into debt
 
 **Test.** `TestTheTrailNamesWhoeverBeganAnEnding` in `internal/kv`. Without the fix, three of its four stories fail. The fourth finishes an ending whose row has no cause.
 
-**Cost.** Format 7. Its first claim sets a flag in the state, as in format 5, so earlier logs replay as they did. An ending that begins before that claim is recorded
-in the old way. Claims come twice a second while there are leases, so that takes a revocation in about the first half second after an upgrade.
-The same holds after a repair, which clears the flag, and in a new group, which claims nothing until it has a lease: `TestKnownBugTheTrailTakesALargeRevocationBeforeTheFirstClaimForAnExpiry`.
+**Cost.** Format 7. Its first claim sets a flag in the state, as in format 5, so earlier logs replay as they did. An ending that began before that claim
+[was still recorded in the old way](a-revocation-before-the-first-claim-passed-for-an-expiry.md).

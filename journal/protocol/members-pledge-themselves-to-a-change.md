@@ -26,5 +26,5 @@ The log's record stays, since it keeps two commands in one epoch from splitting 
 ## What is left
 
 - Two commands can each get a minority's pledges, if both are cut short within that one call and a lossy epoch lies between them. Changes then wait until enough members are present. The group serves meanwhile.
-- A majority that loses its kept directories too, or cannot write to them, is as it was before. Its pledges count all the same, or it could never change its members.
+- A majority that loses its kept directories too is as it was before. One that cannot write to them [now waits](../bugs/a-pledge-that-was-not-stored-counted.md).
   A tester showed that one lost directory is enough, if only a bare majority was pledged and the rest of it is away.

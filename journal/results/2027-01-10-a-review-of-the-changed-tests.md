@@ -39,3 +39,22 @@ Each mended bug has a test and a page. The mutants `c4`, `cg`, `ga`, `gb`, `lk1`
 | Stamps with no record and wrong clocks; stale copies; volumes on no record; keys that came back; a lost refusal | None. Each has a harmless run with the same bytes. |
 
 The first two rows and both cases of landmarks now have expected failures. A fork beside TLS in Python still has none.
+
+## Afterwards
+
+[First epochs](../bugs/two-first-epochs-in-one-second-could-fall.md), [the revocation](../bugs/a-revocation-before-the-first-claim-passed-for-an-expiry.md) and [the pledge](../bugs/a-pledge-that-was-not-stored-counted.md) have been mended.
+
+The story that did not converge was not kept, so we made it again: a leader is left with a tail, the power fails, and that leader is cut off before the roll call's entry travels.
+Its tail often makes it the winner. If it is, the rest have only promised, and are one machine short after a blackout. That is the wait which LIMITS lists: they are in doubt, and name it.
+
+| seats | the deposed leader wins | it does not |
+| --- | --- | --- |
+| 5 or 9 | doubt, in 21 of 21 runs | served at once, in 11 of 11 |
+| 5 or 9, with last words | served after 11 s, in 21 of 21 | served at once, in 11 of 11 |
+| 10 | served after 16 s, in 16 of 16 | not seen |
+| 10, and another is dead | doubt, in 8 of 8, until the winner returned | |
+
+With ten seats and only that leader away, some 260 more runs with other moments and faults all converged. `TestTenOutliveAWinnerThatIsCutOffAsItsEpochOpens` keeps the case.
+
+The damaged tail is still set aside. Its holder would have to know that the roll call saw its head and passed over it. But being a founder shows only that this incarnation was heard,
+and a head whose log cannot be had may be a confirmed write beside a majority of old disks. To set it aside is then right, and the bytes are the same.

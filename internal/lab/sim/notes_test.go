@@ -189,6 +189,20 @@ func TestFoundersGetNotesThroughTheLeader(t *testing.T) {
 	})
 }
 
+// A deposed leader's tail makes it the winner. To the rest it is then one machine that is away after a blackout.
+func TestTenOutliveAWinnerThatIsCutOffAsItsEpochOpens(t *testing.T) {
+	slow.Test(t)
+	tell(t, ten, func(g *stage) {
+		put := g.Put("feeder/7")
+		g.LeaveATail()
+		g.Blackout()
+		g.Start(g.nodes...)
+		g.OnOpening(func(winner *node, _ *protocol.Entry) { g.CutOff(winner) })
+		g.ConvergesWithin(20 * time.Second)
+		g.Reads(put)
+	})
+}
+
 // Nothing has been committed, and the rest cannot know that. They say so at once, and take an order.
 func TestFounderThatDiesBeforeItsNoteIsWaitedFor(t *testing.T) {
 	slow.Test(t)
