@@ -54,7 +54,7 @@ Its tail often makes it the winner. If it is, the rest have only promised, and a
 | 10 | served after 16 s, in 16 of 16 | not seen |
 | 10, and another is dead | doubt, in 8 of 8, until the winner returned | |
 
-With ten seats and only that leader away, some 260 more runs with other moments and faults all converged. `TestTenOutliveAWinnerThatIsCutOffAsItsEpochOpens` keeps the case.
+With ten seats and only that leader away, some 240 more runs with other moments and faults all converged. `TestTenOutliveAWinnerThatIsCutOffAsItsEpochOpens` keeps the case.
 
 The damaged tail is still set aside. Its holder would have to know that the roll call saw its head and passed over it. But being a founder shows only that this incarnation was heard,
 and a head whose log cannot be had may be a confirmed write beside a majority of old disks. To set it aside is then right, and the bytes are the same.
