@@ -197,14 +197,18 @@ func (c *confirmer) provisional(mark *markState, e *Entry) bool {
 // reset has come back with more of the old history. Nobody then takes that entry or votes
 // with it, and its holders still count as corrupt. So the grounds for the reset remain, and
 // the next reset goes on from that replica. That needs a candidate that can write, and whose
-// own log does not end in the entry.
-func (c *confirmer) overtaken(env *environment, peers *peerTable, mark *markState, e *Entry) bool {
+// own log does not end in the entry. This replica's reach is worked out afresh, since its last status may be from before it read its disk.
+func (c *confirmer) overtaken(env *environment, peers *peerTable, mark *markState, ownReach func() Point, e *Entry) bool {
 	if !c.provisional(mark, e) {
 		return false
 	}
 	present := peers.present(env)
-	further := peers.where(env, func(_ Seat, p *peer) bool {
-		return p.status.Reach.Above(e.Reset.Reach) && p.status.Reach.Ballot.Era < timeline.Era(e.Epoch)
+	further := peers.where(env, func(seat Seat, p *peer) bool {
+		reach := p.status.Reach
+		if seat == env.self() {
+			reach = ownReach()
+		}
+		return reach.Above(e.Reset.Reach) && reach.Ballot.Era < timeline.Era(e.Epoch)
 	})
 	candidates := peers.where(env, func(_ Seat, p *peer) bool { return !p.status.Stalled && p.status.Tip.Hash != e.Hash })
 	return present&further&^e.Founders != 0 && present&candidates != 0

@@ -124,3 +124,15 @@ func TestAMarkBesideAnotherLineagesLogDoesNotLetAnEntryInEarly(t *testing.T) {
 		}
 	}
 }
+
+// The entry arrives between the reading of the disk and the next status.
+func TestASurvivorOvertakesAResetBeforeItHasSaidHowFarItReaches(t *testing.T) {
+	r := newRig(testSecret, 0)
+	r.tick(t, 10)
+	r.peers.own(&r.env).status.Reach = Point{}
+	ballot := Ballot{Era: Built.Seconds(), Seat: 1}
+	reset := Entry{Position: 1, Epoch: ballot.Epoch(), Founders: 0b110, Reset: Reset{Provisional: true}, Hash: checksum.Hash{1}}
+	if !r.overtaken(&reset) {
+		t.Errorf("it reaches %v, and would take a reset that goes on from nothing", r.reach())
+	}
+}
