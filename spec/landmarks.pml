@@ -4,6 +4,8 @@
  *   QUORUM      how many seats each epoch hears: 2, or 3 as in a roll call
  *   ANY_CLOCKS  the clocks may be behind. A landmark of an epoch that never answered can then outrank a later one,
  *               so these runs check only stamps_rise
+ *   OVERRULING  a majority's lower landmarks overrule the highest on what was given up. That must never befall
+ *               an epoch that answered (answered_stands). At 2, stays_away is checked too
  *
  * One old history of two writes survives somewhere, and an epoch goes on from any part of it. */
 
@@ -17,13 +19,16 @@
 #ifndef LOSSES
 #define LOSSES 0
 #endif
+#ifndef OVERRULING
+#define OVERRULING 0
+#endif
 
 typedef Landmark { byte era; byte ceiling; byte keeps = 2 }
 
 Landmark kept[SEATS];
 byte era, index, keeps = 2, epochs, writes, losses;
 byte seen_era, seen_index, seen_keeps = 2;	/* the last that a client was told */
-hidden byte s, count, best, stamps_rise, stays_away;
+hidden byte s, count, best, overruled, stamps_rise, stays_away, answered_stands;
 
 #define COVERS(s) (kept[s].era > era || kept[s].era == era && kept[s].ceiling >= index)
 
@@ -44,6 +49,12 @@ hidden byte s, count, best, stamps_rise, stays_away;
 #ifndef GIVEN_UP_RETURNS
 #define GIVEN_UP_RETURNS 0
 #endif
+#ifndef OVERRULERS
+#define OVERRULERS 2
+#endif
+#ifndef LOST_IS_LOWER
+#define LOST_IS_LOWER 0
+#endif
 
 /* The seats in a set open an epoch. */
 inline open(seats, time, length) {
@@ -54,14 +65,19 @@ inline open(seats, time, length) {
 		:: else
 		fi
 	}
+	count = 0;
+	for (s : 0 .. SEATS - 1) { count = count + ((seats >> s & 1) && (kept[s].era > 0 || LOST_IS_LOWER) && kept[s].era < kept[best].era) }
+	overruled = OVERRULING && count >= OVERRULERS;
+	answered_stands = !overruled || kept[best].era > seen_era;
+	assert(answered_stands);
 	era = (CLOCKS_ALONE -> time : MAX(time, kept[best].era + 1));
 	index = MAX(LINE(era), ABOVE(best) + 1);
-	keeps = (GIVEN_UP_RETURNS || length < kept[best].keeps -> length : kept[best].keeps);
+	keeps = (GIVEN_UP_RETURNS || overruled || length < kept[best].keeps -> length : kept[best].keeps);
 	epochs++;
 	printf("seats %x open era %d at index %d, with %d old writes\n", seats, era, index, keeps);
 	stamps_rise = era > seen_era && index > seen_index;
 	assert(stamps_rise);
-	stays_away = ANY_CLOCKS || keeps <= seen_keeps;
+	stays_away = ANY_CLOCKS || OVERRULING == 1 || keeps <= seen_keeps;
 	assert(stays_away)
 }
 
