@@ -12,3 +12,5 @@ But its proof of that can come back with a snapshot. Two epochs then had one era
 **Test.** `TestFirstEpochsInQuickSuccessionRise` in `internal/lab/sim`, and the mutant `vl`.
 
 **Cost.** A new group serves up to a second later, and half a second on average.
+Every story's timing moved. That showed [a bug in resets](a-survivor-that-had-just-read-its-disk-took-a-reset.md), and hid the mutant `cg`, whose story is a race that it loses in about one seed of 16.
+It now names the story of a voter that fetches, which caught it in 12 of 12.
