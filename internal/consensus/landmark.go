@@ -106,12 +106,17 @@ func (s *landmarks) tick(env *environment, peers *peerTable, confirmed *AppliedS
 // never answered, or was abandoned, and the entries that it would give up may have been confirmed since.
 func (s *landmarks) lineage(env *environment, peers *peerTable) Lineage {
 	lineage := s.verified(env).Entry.Lineage
-	if env.isMajority(peers.where(env, func(_ Seat, p *peer) bool {
-		return p.present() && p.status.Kept.Epoch != 0 && p.status.Kept.Epoch < lineage.Epoch
-	})) {
+	if peers.overrule(env, lineage) {
 		return Lineage{}
 	}
 	return lineage
+}
+
+func (t *peerTable) overrule(env *environment, lineage Lineage) bool {
+	lower := t.where(env, func(_ Seat, p *peer) bool {
+		return p.present() && p.status.Kept.Epoch != 0 && p.status.Kept.Epoch < lineage.Epoch
+	})
+	return env.isMajority(lower)
 }
 
 // renewLandmark makes a landmark of the latest seal, if that is of another epoch or nears the ceiling. The epoch may be
