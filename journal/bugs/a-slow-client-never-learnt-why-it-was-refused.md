@@ -12,3 +12,7 @@ Whatever the client sent next drew a reset, and libcurl reported that and not th
 It does not close its own half first, since a relay may take that for the end of both.
 
 **Test.** `TestASlowClientCanSendItsRequestAndStillLearnWhyItIsRefused` fails with "broken pipe" without the fix. The case of the C client is unchanged, and took 28 to 29 s in each of eight runs on a busy machine.
+
+**A second cause** showed when a tester ran the same case on two starved cores, and got `unknown`. Python and C tried until their time was up, so the deadline could fall between a write and its alert.
+A call that most endpoints have refused now makes no try in its last 2 s. `TestAWriteThatIsShutOutMakesNoTryThatItCannotSeeThrough` failed twice of twice without that, on the emulated ARM.
+The other builds passed without it, since their tries happened to end in time.

@@ -186,3 +186,21 @@ func TestTheCommandRepeatsAClientsNumberedWrite(t *testing.T) {
 		s.keelhaul("put", "k", "v", "--producer", "rtu", "--sequence", "1")
 	})
 }
+
+// Each refusal takes a third of a second to arrive, so a client that tried to the end would often be waiting for one then.
+func TestAWriteThatIsShutOutMakesNoTryThatItCannotSeeThrough(t *testing.T) {
+	playWithTLS(t, func(s *scene, _ *driver) {
+		strangers, c := startGroup(s.T, 1, true), s.watcher()
+		s.show(strangers, "client")
+		flights := map[int]int{}
+		s.network.delay(time.Second/3, func(p packet) bool {
+			if !p.isReply {
+				flights[p.connection]++
+			}
+			return p.isReply && flights[p.connection] > 1
+		})
+		for range 4 {
+			c.comesTo("put k v", "refused certificate")
+		}
+	})
+}

@@ -8,6 +8,7 @@
 
 enum {
     PATIENCE_MS = 1000,
+    LAST_TRY_MS = 2000,
     LOOK_UP_MS = 6000,         /* A resolver gives a dead name server 5 s. */
     STREAM_PATIENCE_MS = 1200, /* A replica that is in touch with its group says something twice a second. */
     PROBE_PATIENCE_MS = 4000,  /* Nothing is known of the path yet, and to wait for one endpoint holds up no other. */
@@ -387,13 +388,18 @@ static bool silent_too_long(const struct call *call, int64_t now) {
     return now - attempt->heard >= khi_patience(call, at_first + attempt->length / SLOWEST_LINK) + apart;
 }
 
+/* A client that is shut out learns so after it has sent. With too little time left, it could end a write in doubt. */
+static bool has_had_its_last_try(const struct call *call, int64_t now) {
+    return call->shut_out_since && !call->attempt.transfer && call->deadline - now < LAST_TRY_MS;
+}
+
 void khi_drive_calls(kh_client *client, int wait_ms) {
     khi_part_from_parent(client);
     bool has_group = khi_find_group(client);
     int64_t now = khi_now();
     for (struct call *call = client->calls; call; call = call->next) {
         if (!call->attempt.transfer && (has_group || call->kind == PROBE) && call->retry_at <= now &&
-            now < call->deadline)
+            now < call->deadline && !has_had_its_last_try(call, now))
             begin_attempt(call, now);
         if (call->attempt.transfer && call->attempt.paused && !has_read_ahead(call)) {
             call->attempt.paused = false;
@@ -416,7 +422,7 @@ void khi_drive_calls(kh_client *client, int wait_ms) {
     for (struct call *call = client->calls; call; call = call->next) {
         if (call->attempt.transfer && (now >= call->deadline || silent_too_long(call, now)))
             fail_attempt(call, SILENT, "timed out");
-        if (call->state == RUNNING && now >= call->deadline && call->shut_out_since)
+        if (call->state == RUNNING && has_had_its_last_try(call, now))
             khi_give_up(call, call->shut_out.refusal, call->shut_out.message);
         else if (call->state == RUNNING && now >= call->deadline)
             khi_give_up(call, "", call->outcome.message);

@@ -31,6 +31,8 @@ SLOWEST_LINK = 64 << 10  # bytes a second
 # Silence after a larger request may be that of a thin link. So a small one first finds a replica that answers.
 LARGE_REQUEST = SLOWEST_LINK
 CENSUS_PATIENCE = 4  # seconds; nothing is known of the path yet, and to wait for one endpoint holds up no other
+# A client that is shut out learns so after it has sent. With fewer seconds left, it could end a write in doubt.
+LAST_TRY = 2
 GROUP = "Keelhaul-Group"
 LAST_EPOCH = (1 << 63) - 1
 BASE64 = re.compile(r"[A-Za-z0-9+/=]+")  # A seal with other bytes could spoil every request that shows it.
@@ -134,6 +136,8 @@ class Transport(Inheritable):
         in_doubt = False  # whether a copy of a write may apply
         asked_wait = int(fields.get("wait_ms", 0)) / 1000
         while now() < deadline and not self.closed.is_set():
+            if route.refusal and deadline - now() < LAST_TRY:
+                break
             if not self.find_group(route, deadline):
                 continue
             request = Request(name, fields, self.stamp)
