@@ -9,6 +9,7 @@ Three pages sum up the runs until `ad3443f`: [the 77 promises](2027-01-07-the-77
 | date | page | commit | outcome |
 | --- | --- | --- | --- |
 | | **The promises** | | |
+| 2027-01-10 | [Attempts on leases, connections and broadcasts](2027-01-10-attempts-on-leases-connections-and-broadcasts.md) | `32098cb` | No wrong answer. **Two faults in what watches are charged, mended** |
 | 2027-01-10 | [A review of the changed tests](2027-01-10-a-review-of-the-changed-tests.md) | `1ab0bc8` | Three tests were weak, and are mended; four remainders have a fix |
 | 2027-01-09 | [Attempts on landmarks](2027-01-09-attempts-on-landmarks.md) | `a727cca` | **Two losses and two falling stamps, mended** |
 | 2027-01-09 | [Attempts on late volumes](2027-01-09-attempts-on-late-volumes.md) | `a3a60bb` | **Four losses mended, and one open** |
