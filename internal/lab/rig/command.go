@@ -96,7 +96,7 @@ func (o *options) bind(f *pflag.FlagSet) {
 	f.IntVar(&o.ReplicaCores, "replica-cores", 0, "cores that each replica has to itself (default 2, or if there are too few, all share them all)")
 	f.IntVar(&o.GroupCores, "group-cores", 0, "cores that all the replicas share, and nothing else; few make a group that a small machine can overload")
 	f.IntVar(&o.Gateways, "gateways", 0, "gateways, which take all the clients; their links to those have no cap or delay")
-	f.IntVar(&o.GatewayCores, "gateway-cores", 1, "cores that each gateway has to itself")
+	f.IntVar(&o.GatewayCores, "gateway-cores", 1, "cores that each gateway has to itself; with 0 it has one thread on the load's")
 	f.IntVar(&o.Caps.LinkMbit, "link-mbit", 100, "Mbit that each replica may send, and receive, in a second; 0 is no cap")
 	f.DurationVar(&o.Caps.RoundTrip, "round-trip", 10*time.Millisecond, "between replicas, and between a client and a replica")
 	f.IntVar(&o.Caps.DiskMiB, "disk-mib", 40, "MiB that each replica may read, and write, in a second; 0 is no cap")

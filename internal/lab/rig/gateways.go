@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/lab/wire"
@@ -27,7 +26,10 @@ func (r *run) serveGateway(number int, gateway []string) (args []string) {
 	if r.wired() {
 		args = wire.Gateway(number).Enter()
 	}
-	return slices.Concat(args, r.onCores(r.Cores.Gateways[number]), gateway)
+	if args = append(args, r.onCores(r.Cores.Gateways[number])...); r.GatewayCores == 0 {
+		args = append(args, "GOMAXPROCS=1")
+	}
+	return append(args, gateway...)
 }
 
 func (r *run) startGateways() (err error) {

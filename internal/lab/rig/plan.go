@@ -46,8 +46,8 @@ func (p plan) validate() error {
 		return errors.New("--victims is more than there are replicas to hit")
 	case min(p.Controllers, p.Connections) < 1 || p.Connections > p.Controllers:
 		return errors.New("--connections is from 1 to --controllers")
-	case min(p.Caps.LinkMbit, p.Caps.DiskMiB, p.Caps.DiskIOPS, p.ReplicaCores, p.GroupCores, p.GatewayCores-1) < 0 || p.Caps.RoundTrip < 0:
-		return errors.New("caps and cores are not negative, and a gateway needs a core")
+	case min(p.Caps.LinkMbit, p.Caps.DiskMiB, p.Caps.DiskIOPS, p.ReplicaCores, p.GroupCores, p.GatewayCores) < 0 || p.Caps.RoundTrip < 0:
+		return errors.New("caps and cores are not negative")
 	case p.ReplicaCores > 0 && p.GroupCores > 0:
 		return errors.New("give --replica-cores or --group-cores, not both")
 	case p.fleet() && (p.Connections != p.Controllers || p.API != "etcd"):

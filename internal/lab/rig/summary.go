@@ -24,7 +24,7 @@ func (p plan) describe() string {
 		cores = fmt.Sprint("sharing ", len(p.Cores.Replicas[0]), " cores")
 	}
 	if p.Gateways > 0 {
-		cores += fmt.Sprintf(", and %d gateways with %d, whose clients' links have no caps", p.Gateways, p.GatewayCores)
+		cores += fmt.Sprintf(", and %d gateways with %d of their own, whose clients' links have no caps", p.Gateways, p.GatewayCores)
 	}
 	if p.Plain {
 		clients = "plain connections"
