@@ -20,7 +20,7 @@ type Handler interface {
 	Step()
 }
 
-// A Call is one gRPC call. But for Wake, Hold, Caller and Presence, its methods are for its handler, on the loop.
+// A Call is one gRPC call. But for Wake, WakeLater, Hold, Caller and Presence, its methods are for its handler, on the loop.
 type Call struct {
 	conn    *conn
 	id      checked

@@ -71,33 +71,52 @@ func (s *Server) supervise(ctx context.Context) error {
 // orderLook keeps a slow loop from taking several looks in a row.
 func (l *loop) orderLook() {
 	if !l.lookDue.Swap(true) {
-		l.post(func() {
-			l.look()
-			l.lookDue.Store(false)
-		})
+		l.post(l.look)
 	}
 }
 
+// looking is the latest look. It has yet to see the rest, and has found so many that have long owed an answer, and so many hung.
+type looking struct {
+	rest                    []*conn
+	patience, waiting, hung int
+}
+
 func (l *loop) look() {
-	now, hung, patience := time.Now(), 0, Patience(l.waiting)
-	l.waiting = 0
+	l.looking = looking{rest: make([]*conn, 0, len(l.conns)), patience: Patience(l.looking.waiting)}
 	l.pulse()
 	inLine := map[*conn]bool{}
 	for _, c := range l.line {
 		inLine[c] = true
 	}
 	for c := range l.conns {
-		c.inLine = inLine[c]
+		c.inLine, l.looking.rest = inLine[c], append(l.looking.rest, c)
+	}
+	l.lookDue.Store(l.lookOn())
+}
+
+// lookOn takes the look's next slice, and reports whether more are left.
+func (l *loop) lookOn() (more bool) {
+	k := &l.looking
+	if len(k.rest) == 0 {
+		return false
+	}
+	now := time.Now()
+	for _, c := range takeSlice(&k.rest) {
+		if c.closed {
+			continue
+		}
 		waited := c.look(now)
 		if waited >= HungLooks/2 {
-			l.waiting++
+			k.waiting++
 		}
-		if waited >= patience && hung < MaxHung {
-			hung++
+		if waited >= k.patience && k.hung < MaxHung {
+			k.hung++
 			c.damaged()
 		}
 		c.answer()
 	}
+	l.lookDue.Store(len(k.rest) > 0)
+	return len(k.rest) > 0
 }
 
 // damaged ends the connection, and sends nothing of this turn.

@@ -64,6 +64,11 @@ type encoded struct {
 	err      error
 }
 
+// patient keeps a broadcast from holding up other calls.
+type patient struct{ call *rpc.Call }
+
+func (p patient) Wake() { p.call.WakeLater() }
+
 // Open returns the handler of a call. Its stream ends if the replica lags: see [watch.Stream.LeaveIfLagging].
 func Open(call *rpc.Call, broker *watch.Broker, dialect Dialect) rpc.Handler {
 	h := &handler{call: call, dialect: dialect, spoke: time.Now(), ctx: call.ContextWithCustody()}
@@ -71,7 +76,7 @@ func Open(call *rpc.Call, broker *watch.Broker, dialect Dialect) rpc.Handler {
 		call.StartPulse()
 	}
 	h.opening = rpc.Run(call, func() *watch.Stream {
-		stream := broker.OpenFor(h.ctx, call)
+		stream := broker.OpenFor(h.ctx, patient{call})
 		stream.LeaveIfLagging()
 		return stream
 	})
