@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 	"github.com/keelhaul/keelhaul/internal/lab/wire"
 )
 
@@ -63,6 +65,17 @@ func (r *run) entrances() (addresses []string) {
 		addresses = append(addresses, gateway.Endpoint)
 	}
 	return addresses
+}
+
+// mostGatewaysFirst makes a fault hit the replicas that gateways use.
+func (r *run) mostGatewaysFirst(seats []int) {
+	used := map[int]int{}
+	for _, gateway := range r.gateways {
+		var status struct{ Replica string }
+		cluster.ReadDetail(gateway.Endpoint, &status)
+		used[r.seatOf(status.Replica)]++
+	}
+	slices.SortStableFunc(seats, func(a, b int) int { return used[b] - used[a] })
 }
 
 // gatewayDies ends at once, as [die] does.
