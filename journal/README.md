@@ -239,6 +239,7 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [An idle replica takes an eighth of a core, and we leave it so](speed/accept-the-cost-of-an-idle-replica.md) | Nearly all of it is waking up for heartbeats. |
 | [One loop serves the clients, in place of grpc-go's server](speed/one-loop-for-clients.md) | Owning the connection made a call cheaper, and turned three guesses into checks. |
 | [A watcher over gRPC has no goroutine, and a poll visits no idle stream](speed/a-watcher-has-no-goroutine.md) | 13 µs an event in place of 24. Encoding an event once would gain little. |
+| [A broadcast, and the look at all connections, go in slices](speed/a-broadcast-goes-in-slices.md) | Renewals beside 16,700 watchers have a p99 of 82 ms in place of 274. |
 | [A heartbeat says each thing once, and a peer that would ignore it gets no status](speed/a-heartbeat-says-each-thing-once.md) | Half the bytes did not mend a thin link. Leaving out what would be ignored did. |
 | [A batch of writes is packed, and unpacks to the very same bytes](speed/pack-batches-and-unpack-the-same-bytes.md) | 57 bytes an operation in place of 75, and one checksum stands for all. |
 | [The node reads and writes the control lanes itself, on one connection for each pair](speed/the-node-reads-and-writes-its-peers-itself.md) | The gain was in waking less often, and not in fewer goroutines. |
