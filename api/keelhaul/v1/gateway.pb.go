@@ -105,7 +105,9 @@ type Upward struct {
 	// The ids of earlier writes whose clients still waited then.
 	Awaited []uint64 `protobuf:"varint,8,rep,packed,name=awaited,proto3" json:"awaited,omitempty"`
 	// Those writes, and the envelopes', may start until so long after the echoed beat. Later they wait for a newer word.
-	Permit        uint32 `protobuf:"varint,9,opt,name=permit,proto3" json:"permit,omitempty"`
+	Permit uint32 `protobuf:"varint,9,opt,name=permit,proto3" json:"permit,omitempty"`
+	// A link that is only kept warm needs a beat only so often, until its next message.
+	Rest          uint32 `protobuf:"varint,10,opt,name=rest,proto3" json:"rest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,6 +201,13 @@ func (x *Upward) GetAwaited() []uint64 {
 func (x *Upward) GetPermit() uint32 {
 	if x != nil {
 		return x.Permit
+	}
+	return 0
+}
+
+func (x *Upward) GetRest() uint32 {
+	if x != nil {
+		return x.Rest
 	}
 	return 0
 }
@@ -880,7 +889,7 @@ var File_keelhaul_v1_gateway_proto protoreflect.FileDescriptor
 
 const file_keelhaul_v1_gateway_proto_rawDesc = "" +
 	"\n" +
-	"\x19keelhaul/v1/gateway.proto\x12\vkeelhaul.v1\"\xa6\x02\n" +
+	"\x19keelhaul/v1/gateway.proto\x12\vkeelhaul.v1\"\xba\x02\n" +
 	"\x06Upward\x12(\n" +
 	"\x05marks\x18\x01 \x01(\v2\x12.keelhaul.v1.MarksR\x05marks\x123\n" +
 	"\tenvelopes\x18\x02 \x03(\v2\x15.keelhaul.v1.EnvelopeR\tenvelopes\x12\x12\n" +
@@ -890,7 +899,9 @@ const file_keelhaul_v1_gateway_proto_rawDesc = "" +
 	"\x05seals\x18\x06 \x03(\fR\x05seals\x12/\n" +
 	"\x05shown\x18\a \x01(\v2\x19.keelhaul.v1.JudgeRequestR\x05shown\x12\x18\n" +
 	"\aawaited\x18\b \x03(\x04R\aawaited\x12\x16\n" +
-	"\x06permit\x18\t \x01(\rR\x06permit\"\xc6\x01\n" +
+	"\x06permit\x18\t \x01(\rR\x06permit\x12\x12\n" +
+	"\x04rest\x18\n" +
+	" \x01(\rR\x04rest\"\xc6\x01\n" +
 	"\bEnvelope\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awrapped\x18\x02 \x01(\fR\awrapped\x12\x12\n" +

@@ -32,7 +32,7 @@ const (
 type GatewaysClient interface {
 	// Link carries a gateway's requests up, and their outcomes, the changes that
 	// it watches and the replica's standing down. The replica speaks first, and
-	// then at least ten times a second.
+	// then at least ten times a second, unless it is told to rest.
 	Link(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Upward, Downward], error)
 	// Judge presents a client's seals, and fails if replies that came with a later seal must not be sent.
 	Judge(ctx context.Context, in *JudgeRequest, opts ...grpc.CallOption) (*JudgeResponse, error)
@@ -78,7 +78,7 @@ func (c *gatewaysClient) Judge(ctx context.Context, in *JudgeRequest, opts ...gr
 type GatewaysServer interface {
 	// Link carries a gateway's requests up, and their outcomes, the changes that
 	// it watches and the replica's standing down. The replica speaks first, and
-	// then at least ten times a second.
+	// then at least ten times a second, unless it is told to rest.
 	Link(grpc.BidiStreamingServer[Upward, Downward]) error
 	// Judge presents a client's seals, and fails if replies that came with a later seal must not be sent.
 	Judge(context.Context, *JudgeRequest) (*JudgeResponse, error)

@@ -50,6 +50,11 @@ func (m *Upward) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Rest != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rest))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Permit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Permit))
 		i--
@@ -759,6 +764,9 @@ func (m *Upward) SizeVT() (n int) {
 	if m.Permit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Permit))
 	}
+	if m.Rest != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Rest))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1374,6 +1382,25 @@ func (m *Upward) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Permit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rest", wireType)
+			}
+			m.Rest = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Rest |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3297,6 +3324,25 @@ func (m *Upward) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Permit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rest", wireType)
+			}
+			m.Rest = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Rest |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -43,6 +43,8 @@ type link struct {
 	// heard is the gateway's clock in the message that came at heardAt.
 	heard            uint64
 	heardAt, spokeAt time.Time
+	// rest replaces beatInterval if it is longer.
+	rest time.Duration
 	// told is the standing that was sent at toldAt, without its time and members.
 	told             *pb.Standing
 	toldAt, lookedAt time.Time
@@ -73,6 +75,8 @@ func newLink(d *Dock, call *rpc.Call) *link {
 // clock is never zero, so a message without an echo has a stale one.
 func (l *link) clock(now time.Time) time.Duration { return now.Sub(l.opened) + time.Minute }
 
+func (l *link) interval() time.Duration { return min(max(l.rest, beatInterval), standingInterval) }
+
 // Receive implements [rpc.Handler].
 func (l *link) Receive(m rpc.Message) bool {
 	if l.failure != nil || l.calls.backedUp() || len(l.held) >= maxHeld {
@@ -84,7 +88,7 @@ func (l *link) Receive(m rpc.Message) bool {
 		l.failure = rpc.Undecodable(err)
 		return true
 	}
-	l.heard, l.heardAt = in.Sent, time.Now()
+	l.heard, l.heardAt, l.rest = in.Sent, time.Now(), time.Duration(in.Rest)*time.Millisecond
 	if in.Shown != nil && l.verdict == nil && l.feed.sieve == nil {
 		l.judge(in.Shown)
 	}
@@ -154,7 +158,7 @@ func (l *link) Step() {
 	if err := l.objection(now); err != nil {
 		l.close(err)
 	} else {
-		l.alarm.Reset(min(lookInterval, max(beatInterval-now.Sub(l.spokeAt), lookInterval/10)))
+		l.alarm.Reset(min(lookInterval, max(l.interval()-now.Sub(l.spokeAt), lookInterval/10)))
 	}
 }
 
@@ -180,7 +184,7 @@ func (l *link) speak(now time.Time) bool {
 	if l.failure = err; err != nil {
 		return false
 	}
-	if !urgent && out.Standing == nil && len(out.Outcomes) == 0 && now.Sub(l.spokeAt).Abs() < beatInterval {
+	if !urgent && out.Standing == nil && len(out.Outcomes) == 0 && now.Sub(l.spokeAt).Abs() < l.interval() {
 		return false
 	}
 	l.feed.take(out, l.dock.config.Backend)

@@ -141,7 +141,9 @@ func TestAFarGatewayKeepsItsWatchesWhileItMoves(t *testing.T) {
 		g := r.gateway()
 		w := g.watch("n", "", (*watch.Stream).LeaveInAnyOutage)
 		time.Sleep(20 * time.Second)
-		g.inUse().kill()
+		for _, p := range r.replicas { // the warm link too
+			p.hangUp(&p.near)
+		}
 		r.must(do(r.Backend, add("n")).err)
 		r.sees(6*time.Second, w, "1")
 	})

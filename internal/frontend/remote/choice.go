@@ -16,7 +16,7 @@ import (
 
 // A gateway whose replica is not good links to all that it knows, and listens until one is better. So dead
 // replicas cost it no time, however many they are. Otherwise it looks at one other now and then, and moves
-// if that has fewer gateways by two.
+// if that has fewer gateways by two. A far gateway also keeps one other link warm, since to connect takes three round trips.
 
 const (
 	// grace lets a short election pass before the search begins.
@@ -27,6 +27,8 @@ const (
 	firstPause, longestPause = 100 * time.Millisecond, time.Second
 	// scoutInterval is the mean time between two looks at another replica.
 	scoutInterval = 10 * time.Second
+	// A gateway is far from a round trip of farTrip. It speaks on its warm link once in warmInterval.
+	farTrip, warmInterval = 250 * time.Millisecond, 5 * time.Second
 	// logInterval is how often the failure of one endpoint is logged.
 	logInterval = time.Minute
 )
@@ -212,8 +214,12 @@ func (c *carrier) search(now time.Time) {
 
 // scout ends the candidates that have been found no better, and in time tries another.
 func (c *carrier) scout(now time.Time) {
+	wantsWarm := c.current.quickest >= farTrip
 	for _, l := range c.candidates() {
-		if l.standing != nil && now.Sub(l.greeted).Abs() > 2*hearing {
+		if wantsWarm && l.grade() == good {
+			wantsWarm = false
+			l.keepWarm(now)
+		} else if l.standing != nil && now.Sub(l.greeted).Abs() > 2*hearing {
 			l.end()
 		}
 	}
@@ -221,8 +227,15 @@ func (c *carrier) scout(now time.Time) {
 		return
 	}
 	c.scoutIn = scoutInterval/2 + rand.N(scoutInterval)
-	if others := c.unlinked(now); len(others) > 0 && c.current.standing.Gateways >= 2 {
+	if others := c.unlinked(now); len(others) > 0 && (wantsWarm || c.current.standing.Gateways >= 2) {
 		c.open(others[rand.N(len(others))], now)
+	}
+}
+
+// keepWarm asks for as few beats as show that the replica lives.
+func (l *link) keepWarm(now time.Time) {
+	if (l.spoke == 0 || l.clock(now)-l.spoke >= uint64(warmInterval.Milliseconds())) && !l.wire.full() {
+		l.send(&pb.Upward{Rest: uint32(l.quickest.Milliseconds() + leastPatience.Milliseconds()/2)}, now)
 	}
 }
 

@@ -142,3 +142,32 @@ func TestAFarGatewayMovesWithinFourRoundTrips(t *testing.T) {
 		r.within(2400*ms, "it moves", func() bool { return g.inUse() != old })
 	})
 }
+
+func TestAFarGatewayKeepsACheapLinkWarm(t *testing.T) {
+	story(t, 3, func(r *rig) {
+		r.roundTrip = 600 * ms
+		g := r.gateway()
+		for range 3 {
+			time.Sleep(20 * time.Second)
+			old := g.inUse()
+			spare := func() (packets int64) {
+				for _, p := range r.replicas {
+					if p != old {
+						packets += p.packets.Load()
+					}
+				}
+				return packets
+			}
+			before := spare()
+			if time.Sleep(20 * time.Second); spare()-before > 40 {
+				t.Errorf("the warm link took %d packets in 20 s", spare()-before)
+			}
+			old.pause(true)
+			began := time.Now()
+			if r.must(do(g, get("n")).err); time.Since(began) > 2500*ms {
+				t.Errorf("a read took %v", time.Since(began))
+			}
+			old.pause(false)
+		}
+	})
+}
