@@ -2,6 +2,9 @@
 
 2027-01-09
 
+*Since then.* Writes start under [permits](../bugs/a-write-started-on-a-gateways-old-news.md), streams and renewals are kept [on evidence of a blackout](../bugs/a-cut-off-gateway-left-its-watches-silent.md),
+and a far gateway [keeps a link warm](a-far-gateway-keeps-a-link-warm.md).
+
 **Problem.** Every controller connected to a replica. So more machines did not help, a replica's death was a wave of handshakes, and clients' packets used up the voters' cores.
 
 **How we knew.** With 90,000 controllers and four replicas killed, the group collapsed and lost 25,124 leases. Fifty idle controllers used 442 kbit/s of their shared link.
