@@ -195,6 +195,10 @@ func (c *Client) scout(now time.Time) {
 	if c.awaitsUplink(scout, now) {
 		return
 	}
+	if c.sparesHandshake(now) {
+		c.wakeBy(now.Add(h.patience()))
+		return
+	}
 	if h.groupWaiting && !h.excused {
 		h.excused, h.next = true, now.Add(excuse+rand.N(excuse/4))
 		c.wakeBy(h.next)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"time"
 )
 
@@ -14,9 +15,37 @@ type insistent struct{}
 
 func insist(ctx context.Context) context.Context { return context.WithValue(ctx, insistent{}, true) }
 
+// A replica that has answered within lately is at work.
+const lately = time.Second
+
+// sparesHandshake reports whether a scout must wait. A handshake costs the group as much as dozens of calls, and an
+// overload makes a whole fleet's calls late at once. So while home is at work, the client makes one connection at
+// a time, and none if home is overloaded.
+func (c *Client) sparesHandshake(now time.Time) bool {
+	home := c.replicas.order[0].connection
+	if home == nil {
+		return false
+	}
+	dialling := func(one *replica) bool {
+		return one.connection != nil && !one.connection.isOpen() && now.Sub(one.connection.used) < longestGap
+	}
+	return now.Sub(home.overloaded) < lately || now.Sub(home.answered) < lately && slices.ContainsFunc(c.replicas.order, dialling)
+}
+
+// stopDialling gives up the connections that scouts are still waiting for.
+func (c *Client) stopDialling(now time.Time) {
+	for _, one := range c.replicas.order[1:] {
+		if one.connection != nil && !one.connection.isOpen() {
+			c.disconnect(one.connection, ErrBusy, now)
+		}
+	}
+}
+
 // overloaded handles a refusal by a replica whose overload has lasted. Another replica would be no better.
 func (c *Client) overloaded(a *attempt, trouble error, now time.Time) {
 	call := a.call
+	a.connection.overloaded = now
+	c.stopDialling(now)
 	if c.retry(a, true, trouble, now); len(call.attempts) > 0 {
 		return
 	}
@@ -24,7 +53,7 @@ func (c *Client) overloaded(a *attempt, trouble error, now time.Time) {
 	pause := backoff(call.overloads, 500*time.Millisecond, 4*time.Second)
 	switch {
 	case call.renewal: // It must have several more tries before its lease ends.
-		pause = min(pause/2, max(call.end().Sub(now)/4, longestSleep))
+		pause = min(2*pause, max(call.end().Sub(now)/4, longestSleep))
 	case !call.expendable || call.ctx.Value(insistent{}) != nil:
 	case c.owedAnswers > (spareRetries-1)*answersPerRetry:
 		c.giveUp(call, ErrBusy)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -35,6 +36,33 @@ func TestAClientAddsLittleToAnOverload(t *testing.T) {
 			t.Errorf("%d adds succeeded, and made %d", added, total)
 		}
 	})
+}
+
+func TestLateCallsMakeFewConnectionsWhileHomeIsAtWork(t *testing.T) {
+	for name, test := range map[string]struct {
+		faults  faults
+		allowed int64
+	}{
+		"a queue":     {faults{Delay: 700 * time.Millisecond}, 1},
+		"an overload": {faults{Delay: 700 * time.Millisecond, Overload: 0.5}, 0},
+	} {
+		simulate(t, 9, func(t *testing.T, g *nativetest.Group) {
+			c := settledController(t, g, ordinaryWait)
+			c.handshake.Store(int64(time.Minute))
+			dials := c.dials.Load()
+			var calls sync.WaitGroup
+			for i := range 100 {
+				calls.Go(func() { c.Get(t.Context(), "k") })
+				if time.Sleep(20 * time.Millisecond); i == 4 {
+					g.Set(test.faults)
+				}
+			}
+			if made := c.dials.Load() - dials; made > test.allowed {
+				t.Errorf("%s: %d connections", name, made)
+			}
+			calls.Wait()
+		})
+	}
 }
 
 func TestALeaseAndAPlaceInAQueueOutlastAnOverload(t *testing.T) {
