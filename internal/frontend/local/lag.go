@@ -21,13 +21,13 @@ type lag struct {
 	lagging atomic.Bool
 }
 
-// review sets a goal only while a majority is many entries ahead: one costly entry holds all up, and a
+// review finds a lag only while a majority is many entries ahead: one costly entry holds all up, and a
 // client would do no better elsewhere.
 func (l *lag) review(view *consensus.View, now time.Time) {
 	l.goal = min(l.goal, view.Reached)
 	reached, late := view.Confirmed.Position >= l.goal, l.goal > 0 && now.Sub(l.since).Abs() >= lagTime
-	if reached || late {
-		l.lagging.Store(late && (!reached || view.Ahead != 0))
+	if reached || late || view.Ahead == 0 {
+		l.lagging.Store(late && view.Ahead != 0)
 	}
 	if reached {
 		if l.goal, l.since = 0, now; view.Ahead != 0 {

@@ -36,3 +36,14 @@ func TestLagGoesByTimeAndNotByEntriesOrTicks(t *testing.T) {
 		}
 	}
 }
+
+// The others have died, or have been restarted and are replaying too.
+func TestALagEndsWhenNoMajorityIsAhead(t *testing.T) {
+	l, now := new(lag), time.Now()
+	trail(l, &now, 1000, 25*time.Millisecond)
+	view := consensus.View{Reached: uint64(now.UnixMilli())}
+	view.Confirmed.Position = view.Reached - 2000
+	if l.review(&view, now.Add(time.Second)); l.lagging.Load() {
+		t.Error("it still sends its clients away")
+	}
+}
