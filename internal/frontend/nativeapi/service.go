@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -36,6 +37,8 @@ type Service struct {
 	broker  *watch.Broker
 	// group is its id in hexadecimal, and check a checksum that is as old.
 	group, check string
+	// refused is when a stream last had a call refused, or nil.
+	refused atomic.Pointer[time.Time]
 }
 
 // New returns a service. The broker stays the caller's to close.

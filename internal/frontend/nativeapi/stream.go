@@ -29,6 +29,8 @@ const (
 	maxSeals     = 2
 	// stepCalls is the most calls that a stream starts before it lets the loop serve others.
 	stepCalls = 1 << 10
+	// For so long after a refusal, calls are judged before their rights are. A refusal is then cheaper, and an answer dearer.
+	wary = 5 * time.Second
 )
 
 var (
@@ -194,6 +196,10 @@ func (s *stream) restartWaiting() {
 func (s *stream) start(call *pb.Call) bool {
 	request, code := Inspect(call.Wrapped)
 	size := len(call.Wrapped)
+	var overload error
+	if at := s.service.refused.Load(); at != nil && s.arrived.Sub(*at).Abs() < wary {
+		overload = s.call.Caller().Precheck(s.service.backend, request.Renewal, s.arrived)
+	}
 	s.mutex.Lock()
 	switch {
 	case len(s.outbox) >= maxInFlight || len(s.outbox) > 0 && !s.fits(0):
@@ -201,6 +207,8 @@ func (s *stream) start(call *pb.Call) bool {
 		return false
 	case code != pb.Error_ERROR_NONE:
 		s.post(call.Id, rejection(code, call.Wrapped), nil)
+	case overload != nil:
+		s.post(call.Id, nil, overload)
 	case s.inFlight >= maxInFlight || !s.fits(size):
 		s.post(call.Id, nil, errBusy)
 	default:
@@ -346,6 +354,7 @@ func (s *Service) markBusy(replies []pb.Reply) {
 		if replies[i].Failure == pb.Failure_FAILURE_REFUSED {
 			if !asked {
 				asked, ready = true, s.backend.Ready() == nil && !backend.Lags(s.backend)
+				s.refused.Store(new(time.Now()))
 			}
 			replies[i].Busy = ready
 		}

@@ -120,10 +120,14 @@ const maxMessageText = 2 << 10
 
 // escape is gRPC's percent-encoding.
 func escape(text string) string {
+	text = text[:min(len(text), maxMessageText)]
+	special := func(r rune) bool { return r < ' ' || r > '~' || r == '%' }
+	if !strings.ContainsFunc(text, special) { // as in every refusal
+		return text
+	}
 	var escaped strings.Builder
-	escaped.Grow(min(len(text), maxMessageText))
-	for _, b := range []byte(text[:min(len(text), maxMessageText)]) {
-		if b < ' ' || b > '~' || b == '%' {
+	for _, b := range []byte(text) {
+		if special(rune(b)) {
 			fmt.Fprintf(&escaped, "%%%02X", b)
 		} else {
 			escaped.WriteByte(b)
