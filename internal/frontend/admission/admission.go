@@ -16,6 +16,9 @@ import (
 const (
 	// The budget is patient, or in an overload prompt. Both grow for a group that is slow by itself, up to longest.
 	patient, prompt, longest = time.Second, 150 * time.Millisecond, 3 * time.Second
+	// Of the patient budget, a queue may take only passing. The rest is for stalls. A longer queue would be copied by hasty
+	// clients, and make package access hold every call.
+	passing = 370 * time.Millisecond
 	// In an overload a renewal is too old only after so many budgets, long after all other calls are.
 	renewalBudgets = 3
 	// However slow the group is, calmRoom calls may wait, or in an overload leastRoom.
@@ -46,7 +49,8 @@ type Controller struct {
 	// wait is what the latest batches took, and delay what they take with no queue.
 	wait, delay time.Duration
 	// unexplained is for how long waits have been long in an overload, and draining what is left of a drain.
-	unexplained, draining time.Duration
+	// undrained was the wait as that began.
+	unexplained, draining, undrained time.Duration
 	// strain is for how long calls have been refused. overload is what is left of one, and silence the time since an answer.
 	strain, overload, silence time.Duration
 	// These count since the last review.
@@ -109,27 +113,31 @@ func (c *Controller) fits(call Call, ahead Load, standing Standing) bool {
 	renewals, others := counted(ahead.Renewals, call.Own.Renewals), counted(ahead.Others, call.Own.Others)
 	budget, least := min(patient+2*c.delay, longest), calmRoom
 	if c.Overloaded() {
-		budget, least = min(max(prompt, 2*c.delay), longest), leastRoom
+		budget, least = min(max(prompt, c.delay*7/4), longest), leastRoom
 	}
 	whole := max(c.servedIn(budget), least)
+	most := whole
+	if c.wait > smooth {
+		most = min(whole, max(c.servedIn(passing+c.delay), least))
+	}
 	spent := max(call.Age, 0).Seconds() / budget.Seconds()
 	switch {
 	case call.Renewal && c.silence > 2*budget: // In an outage it costs nothing to let it wait.
 		return true
 	case call.Renewal && !c.Overloaded(): // It keeps its lease even if nobody waits for the answer, so none is too old.
-		return renewals < whole
+		return renewals < most
 	case call.Renewal: // A flood of them gets a third of their room, or it would take the other calls' too.
 		room := whole * 4 / 3
 		if c.draining > 0 {
-			room = c.servedIn(prompt / 2) // So short a queue cannot be taken for a delay that raises the budget.
+			room = c.servedIn(prompt * 2 / 3) // That is less than smooth.
 		}
 		return renewals+2*call.Own.Renewals < max(int(float64(room)*(1-spent/renewalBudgets)), least)
 	case c.draining > 0:
 		whole = leastRoom // Only a drained queue tells a slow group from a full one.
-	case standing == Lagging && c.wait > 2*prompt:
-		whole, least = leastRoom, leastRoom // Even an overloaded peer would be quicker.
+	case standing == Lagging && c.wait > passing+prompt:
+		whole, least = leastRoom, leastRoom // Even a peer with a full queue would be quicker.
 	}
-	room := int(float64(whole) * (1 - spent))
+	room := min(int(float64(whole)*(1-spent)), most)
 	// Renewals leave the others an eighth. A few pass at any age, or a starved machine would serve nobody.
 	return counted(ahead.Renewals+ahead.Others, call.Own.Renewals+call.Own.Others) < room || others < max(room/8, least/8, leastRoom/4)
 }
@@ -173,10 +181,12 @@ func (c *Controller) Review(elapsed time.Duration) {
 	c.strain, c.overload = bound(c.strain, onset), bound(c.overload, memory)
 	switch {
 	case c.refused <= max(c.answered/32, 8):
-		c.strain, c.overload = c.strain-elapsed, c.overload-elapsed
+		if c.overload -= elapsed; c.wait <= 2*prompt || c.silence > patient { // Behind a long queue, refusals come in fits.
+			c.strain -= elapsed
+		}
 	case c.Overloaded():
 		c.overload += 3 * elapsed
-	case queued: // This is more than what a stall has left in the sockets.
+	case queued && c.refused > c.answered: // This is more than what a stall has left behind.
 		c.strain += 4 * elapsed
 	default:
 		c.strain += elapsed
@@ -193,7 +203,7 @@ func (c *Controller) reviewDelay(elapsed time.Duration) {
 	c.unexplained, c.draining = bound(c.unexplained, time.Minute)+elapsed, bound(c.draining, c.drainTime())
 	// A few calls may have waited for a stall to end, or in an overload behind those of other replicas.
 	if c.unqueued && !c.Overloaded() {
-		c.delay = min(c.wait, c.delay+elapsed/2)
+		c.delay = min(c.wait, c.delay+elapsed/8)
 	}
 	switch due := c.unexplained > drainEvery; {
 	case !c.Overloaded() || c.wait <= smooth:
@@ -201,13 +211,16 @@ func (c *Controller) reviewDelay(elapsed time.Duration) {
 	case c.draining > elapsed:
 		c.draining -= elapsed
 	case c.draining > 0:
+		if due && c.wait > c.undrained*7/8 { // Otherwise it was a queue, and the rest may be other replicas'.
+			c.delay = c.wait
+		}
 		if c.draining = 0; due {
-			c.delay, c.unexplained = c.wait, 0
+			c.unexplained = 0
 		}
 	case c.wait <= prompt*9/8:
 		c.unexplained /= 2
 	case c.unexplained > drainEvery+min(4*c.wait, 16*c.delay):
-		c.draining = c.drainTime()
+		c.draining, c.undrained = c.drainTime(), c.wait
 	}
 }
 

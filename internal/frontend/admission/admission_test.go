@@ -37,10 +37,8 @@ func TestAnOverloadIsServedPromptlyAndEnds(t *testing.T) {
 		const from = sceneBegins + 6000
 		got, possible := p.between(from, sceneEnds), p.possible()*(sceneEnds-from)/1000
 		leastRenewed := 0.99
-		if p.load > 2 { // Renewals alone would then take about all that they may have.
+		if p.load >= 3 { // Renewals alone would then take about all that they may have.
 			leastRenewed = 0.93
-		} else if p.delay > 75 {
-			leastRenewed = 0.98
 		}
 		well := p.wellAfter(sceneEnds, playEnds-giveUp)
 		if t.Log(got.prompt/possible, got.renewalsPrompt/got.renewals, well); got.prompt < 0.85*possible || got.renewalsPrompt < leastRenewed*got.renewals || well > 1000 {
@@ -57,7 +55,7 @@ func TestAnOverloadIsServedPromptlyFromItsBeginning(t *testing.T) {
 		"a group that's far": {peak: 5, load: 2, arrival: 0.1, delay: 100, jitter: 5},
 	}, func(t *testing.T, p *play) {
 		got, possible := p.between(sceneBegins, sceneBegins+20_000), 20*p.possible()
-		if got.prompt < 0.85*possible || got.renewals-got.renewalsServed > got.offered/40 || p.unwell() > 0 {
+		if got.prompt < 0.85*possible || got.renewals-got.renewalsServed > got.offered/100 || p.unwell() > 0 {
 			t.Errorf("%+v, of a possible %.0f; %.0f suffered afterwards", got, possible, p.unwell())
 		}
 	})
@@ -67,7 +65,7 @@ func TestAnOverloadIsServedFromAnyFigures(t *testing.T) {
 	scenes := map[string]scene{}
 	for _, n := range []int{math.MaxInt, math.MinInt, -1} {
 		d := time.Duration(n)
-		scenes[fmt.Sprint(n)] = scene{peak: 5, load: 2, arrival: 0.1, delay: 45, damaged: &Controller{n, d, d, d, d, d, d, d, n, n, n, true}}
+		scenes[fmt.Sprint(n)] = scene{peak: 5, load: 2, arrival: 0.1, delay: 45, damaged: &Controller{n, d, d, d, d, d, d, d, d, n, n, n, true}}
 	}
 	playAll(t, scenes, func(t *testing.T, p *play) {
 		if got := p.between(sceneBegins, sceneBegins+20_000); got.prompt < got.offered/3 || p.unwell() > 0 {
@@ -86,17 +84,6 @@ func TestMostCallsArePromptDespiteTrouble(t *testing.T) {
 			t.Errorf("%+v, and %.0f suffered afterwards", got, p.unwell())
 		}
 	})
-}
-
-// A second of calls has been admitted by then, and a renewal could only wait behind those.
-func TestKnownBugRenewalsAreRefusedAsAnOverloadBegins(t *testing.T) {
-	t.Parallel()
-	var wrong error
-	got := scene{peak: 11, load: 2, arrival: 0.1, delay: 45, jitter: 5}.play().between(sceneBegins, sceneBegins+20_000)
-	if failed := got.renewals - got.renewalsServed; failed > got.offered/100 {
-		wrong = fmt.Errorf("%.0f of %.0f renewals failed", failed, got.renewals)
-	}
-	knownbug.Shows(t, wrong)
 }
 
 // Merely to refuse this load takes 96% of the processor, so its copies pile up in the sockets.
@@ -120,7 +107,7 @@ func TestALoadThatCanBeServedIs(t *testing.T) {
 		"those, and copies":       {peak: 11, load: 0.15, arrival: 0.25, delay: 1200},
 		"a cold disk's fits":      {peak: 6, load: 0.5, arrival: 0.25, delay: 60, jitter: 60, clients: stock},
 		"patient requests":        {peak: 7, closed: 1400, usual: 0.45, arrival: 0.2, delay: 20, jitter: 15},
-		"a closed loop of 600 ms": {peak: 5, closed: 3000, usual: 0.45, arrival: 0.2, delay: 20, jitter: 15, clients: stock},
+		"a closed loop of 300 ms": {peak: 5, closed: 1500, usual: 0.45, arrival: 0.2, delay: 20, jitter: 15, clients: stock},
 		"a short pause":           {peak: 5, load: 0.2, arrival: 0.2, delay: 45, pause: 2000},
 		"that, with no copies":    {peak: 5, load: 0.2, arrival: 0.2, delay: 45, pause: 2000, clients: stock},
 		"a short outage":          {peak: 5, load: 0.2, arrival: 0.2, delay: 45, outage: 2000},
@@ -210,8 +197,9 @@ func TestTheLoadComesBackFromAnyState(t *testing.T) {
 		span := func() time.Duration { return time.Duration(number()) }
 		s := scene{
 			seed: seed, peak: 2 + 6*random.Float64(), load: 0.1 + 0.7*random.Float64(), arrival: 0.1, delay: 8 + random.IntN(60), clients: manner(random.IntN(2)),
-			damaged: &Controller{number(), span(), span(), span(), span(), span(), span(), span(), number(), number(), number(), seed%2 == 0},
+			damaged: &Controller{number(), span(), span(), span(), span(), 0, span(), span(), span(), number(), number(), number(), seed%2 == 0},
 		}
+		s.damaged.undrained = s.damaged.strain
 		s.peers = random.IntN(3)
 		s.usual, s.unread, s.admitted = s.load, random.IntN(int(20_000*s.peak)), random.IntN(16<<10)
 		scenes[fmt.Sprint(seed)] = s

@@ -28,7 +28,7 @@ func TestAQueueSoLongThatAllOfItExpiresIsCut(t *testing.T) {
 
 func TestAReplicaThatLagsKeepsItsClientsOnlyWhileItForwardsQuickly(t *testing.T) {
 	const offered = 2000 // in a second
-	for wait, keeps := range map[time.Duration]bool{50 * time.Millisecond: true, time.Second: false} {
+	for wait, keeps := range map[time.Duration]bool{50 * time.Millisecond: true, passing + 50*time.Millisecond: true, time.Second: false} {
 		var c Controller
 		wanted := int(offered * wait.Seconds())
 		for range 100 {
@@ -86,10 +86,10 @@ func TestABurstIsTakenAndAnOverloadRefused(t *testing.T) {
 			t.Errorf("%d of a burst were refused", refused)
 		}
 		q.offer(5, time.Second)
-		if refused, wait := q.offer(20, 2500*time.Millisecond); refused == 0 || wait > 400*time.Millisecond {
-			t.Errorf("as the overload has begun %d were refused, and the rest wait %v", refused, wait)
+		if refused, wait := q.offer(20, time.Second); refused == 0 || wait > 400*time.Millisecond {
+			t.Errorf("after a second of overload %d were refused, and the rest wait %v", refused, wait)
 		}
-		q.offer(20, 500*time.Millisecond)
+		q.offer(20, 2*time.Second)
 		for range 10_000 {
 			if _, wait := q.offer(20, time.Millisecond); wait > 160*time.Millisecond {
 				t.Fatalf("in a lasting overload calls wait %v", wait)
