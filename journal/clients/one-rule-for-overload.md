@@ -66,6 +66,38 @@ Single runs of `bench/measure --small --group-cores 1`, with 3,000 hasty clients
 **The aims of 80%, and of 5 s, are not met, and a third of the renewals fail,** which the model does not show. We guessed that the benchmark's stand-ins, which share a name, were taken for a flood.
 But with a client's own renewals counting for an eighth as much, 59% were prompt. A refusal also ends its stream, with the renewals behind it. Three times the peak was not measured.
 
+## A second round
+
+2027-01-10. A review put back the checks that this rule had dropped, and two bugs came out: [a flood shut others out](../bugs/a-flood-that-was-admitted-shut-others-out.md),
+and [a stall was taken for the delay](../bugs/a-stall-was-taken-for-the-groups-delay.md). Then we traced the controller on the rig.
+
+**Renewals were refused by their age.** A lap of the loop took 100 ms, a call's age is a bound of up to twice that, and at 200 ms a renewal's room was gone. Now that takes 450 ms.
+They were also refused in each drain, where they now keep 100 ms of room, and in an outage, where they now all wait.
+
+**A calm queue of a second was too long.** Once waits pass 500 ms, package `access` holds every call for a look at the revocations. Refusals then came in fits, and an overload took 2 to 3 s to begin, in which all clients copied or dialled.
+Now a queue may take 370 ms beyond the delay, as in `00e228b`, and only a call's age may take the rest of the second. So a closed loop that waits 600 ms is overloaded again, as it was there.
+
+These are the model's percentages over the first 20 s of twice the peak, each with the changes above it. The last column is for a group with a delay of 100 ms.
+
+| | prompt, of what is possible | failed renewals, of all calls | far: renewals prompt, after 6 s |
+| --- | --- | --- | --- |
+| the first round | 88 | not taken | 93 |
+| renewals keep some room in a drain | 88 | 1.9 | 98.8 |
+| the shorter calm queue, and a drain raises the delay only if waits did not fall | 92 | 0.9 | 99.3 |
+| that queue for renewals too | 93 | 0.9 | 99.3 |
+| **a budget of 7/4 of the delay, not twice** | 93 | 0.9 | 100 |
+
+What failed, in the model:
+
+- **Renewals that no drain touches.** At three times the peak their own queue was taken for the delay, and under 10% was prompt.
+- **Refusals of renewals that invite a retry during a drain.** Prompt calls fell from 88% to 84%, and with nine replicas and jitter from 78% to 64%.
+- **Beginning an overload when the queue keeps growing,** which would spare closed loops. It gained as much as the shorter queue, but failed 20,000 calls of a group that had only become slower.
+
+We did not hold refused renewals. A hasty client copies one that is held, and only a final refusal stops its copies.
+
+**What a refusal costs.** With three replicas on one core, about 12 µs, against 50 for an answer. Reading a call and writing its refusal take 1.3 µs of that in a backlog, in plain text. Most of the rest is the kernel's work on packets, and TLS.
+After a stall, five replicas on one core took 3.3 s to refuse their backlog. The loops had 37% of the core, arriving packets 24% (which overlaps), and the group 34% for the few calls that pass at any age.
+
 ## More that failed
 
 - **A budget that eases from 150 to 250 ms as an overload ends.** It changed nothing, or made 1.02 times the peak worse: 69% against 78%.
@@ -86,9 +118,9 @@ The program is longer all the same: by 99 lines at first, of which 76 measure ag
 
 ## What it does not cure
 
-- Clients that take no refusal for final. In the model, twice the peak then serves 31% in time. A closed loop that waits for over a second does the same.
+- Clients that take no refusal for final. In the model, twice the peak then serves 31% in time. A closed loop that waits for over 400 ms does the same.
 - A load whose copies cannot even be refused: four times the peak, where a refusal costs 24%, had not ended 6 s after the load fell.
 - Where a whole number of copies just fills the group, as two do at half of its peak, the queue neither grows nor drains. Calls are answered, but late: for 16 s in one run.
 - At 1.02 times the peak the overload ends and begins again, and 77% are prompt.
-- While the queue is drained, renewals are refused too: 8 to 12% of them at three times the peak.
+- At three times the peak, where renewals alone nearly fill the group, 4 to 5% of them are refused.
 - Refusing is not free. If a refusal costs 15% of a call, three times the peak leaves time for 65% of the peak at most.

@@ -18,6 +18,6 @@ In a test that refuses half of 300 calls, Go's client sent 590 requests before, 
 **Wrong guesses.** That a limit within one client, and a pause that doubles, were enough for a fleet.
 
 **It is not enough.** In one run on the rig, 2,000 Go clients offered five replicas twice their peak, and 2% of that was served within 300 ms. Most calls did fail as busy, but the generator spent 1.5 ms on each answer.
-We suspect the handshakes of scouts, which a late call sends to other replicas. That was not shown.
+Most of that was the handshakes of scouts, which a late call sends to other replicas: see [a later page](make-few-connections-in-an-overload.md).
 
 Python and C are told `busy` for cold keys and full links too, and treat those alike. Go's client repeats such calls as before.
