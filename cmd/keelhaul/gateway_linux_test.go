@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/slow"
+	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 	"github.com/keelhaul/keelhaul/internal/lab/inject"
 	"github.com/keelhaul/keelhaul/internal/server/supervisor"
@@ -109,6 +110,15 @@ func TestGatewaysAsProcesses(t *testing.T) {
 			s.start(append([]string{"gateway", "--listen", at(port)}, flags...)...)
 			s.says(at(port), words)
 		}
+	})
+
+	t.Run("it uses the spare copy of its flags", func(t *testing.T) {
+		s, keys, file := site{t, program}, filepath.Join(north, "keys", "gw2"), filepath.Join(t.TempDir(), "gw2.gateway")
+		options := fmt.Sprintf("--listen %s --endpoints %s\n", at(170), at(0))
+		s.must(os.WriteFile(filepath.Join(keys, config.OptionsSpareFile), config.SpareOptions([]byte(options)), 0o600))
+		s.must(os.WriteFile(file, []byte("--listen "+at(160)+" --endpoints no-port --http :1\n"), 0o600))
+		s.start("gateway", "--keys", keys, "--options", file)
+		s.says(at(170), "ready")
 	})
 
 	t.Run("it heals from random bytes in its memory", func(t *testing.T) {

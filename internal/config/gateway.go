@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"crypto/ecdsa"
 	"crypto/tls"
 	"crypto/x509"
@@ -101,4 +102,33 @@ func serveAt(template *x509.Certificate, hosts []string) error {
 	addHosts(template, hosts)
 	template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 	return nil
+}
+
+// OptionsSpareFile, among a gateway's keys, has the file of its flags as that was made.
+const OptionsSpareFile = "options." + SpareFile
+
+// SpareOptions returns the content of such a copy.
+func SpareOptions(content []byte) []byte { return (&spare{Config: content}).encode() }
+
+// LoadGatewayOptions gives use the words of a gateway's file of flags. If that is damaged it gives it those of the spare copy, and says why.
+// As for a replica, a change that keeps the length or cuts the end off is damage: see isEdit.
+func LoadGatewayOptions(path, keys string, use func(words []string) error) (damage, _ error) {
+	words := func(content []byte) []string { return strings.Fields(string(userfile.Text(content))) }
+	content, damage := readFile(path)
+	good := readSpare(filepath.Join(keys, OptionsSpareFile))
+	switch {
+	case damage != nil:
+	case !isText(userfile.Text(content)):
+		damage = errors.New("it is not text")
+	case good != nil && !bytes.Equal(content, good.Config) && (len(content) == len(good.Config) && !bytes.HasSuffix(content, []byte("\n\n")) || bytes.HasPrefix(good.Config, content)):
+		damage = errors.New("it differs from the spare copy, but has kept its length or lost its end; if you changed it, add an empty line at its end to confirm that")
+	default:
+		if damage = use(words(content)); damage == nil {
+			return nil, nil
+		}
+	}
+	if damage = fmt.Errorf("%s: %w", path, damage); good == nil {
+		return nil, damage
+	}
+	return damage, use(words(good.Config))
 }

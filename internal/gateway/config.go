@@ -28,6 +28,9 @@ type Config struct {
 	// ConnectionMemory bounds what open connections and calls may hold. Zero is a replica's default.
 	ConnectionMemory int64
 
+	// Damage is nil, or why these come from a spare copy.
+	Damage error
+
 	keys *keyring
 }
 

@@ -173,8 +173,8 @@ func (g *gateway) review(ctx context.Context) error {
 		}
 		if err := g.keys.review(); err != nil {
 			return err
-		} else if damage := g.keys.damage(); damage != nil {
-			g.warn("keys", "its keys are damaged, so it uses a copy; put the files back", "why", damage)
+		} else if damage := g.damage(); damage != nil {
+			g.warn("keys", "its keys or flags are damaged, so it uses a copy; put the files back", "why", damage)
 		}
 		if err := g.ready(); err == nil && !serving {
 			g.log.Info("serving", "through", g.backend.View().Replica)
@@ -185,6 +185,8 @@ func (g *gateway) review(ctx context.Context) error {
 		}
 	}
 }
+
+func (g *gateway) damage() error { return errors.Join(g.config.Damage, g.keys.damage()) }
 
 func (g *gateway) settings() checksum.Hash {
 	c := g.config

@@ -54,7 +54,7 @@ func (g *gateway) status() Status {
 	view := g.backend.View()
 	status := Status{
 		Name: g.name(), Gateway: true, State: "serving", RoundTripMillis: view.RoundTrip.Milliseconds(), Moves: view.Moves,
-		Connections: g.access.Held().Connections, Watches: g.watches(), DamagedKeys: g.keys.damage() != nil, Version: version.String(),
+		Connections: g.access.Held().Connections, Watches: g.watches(), DamagedKeys: g.damage() != nil, Version: version.String(),
 	}
 	if err := g.ready(); err != nil {
 		status.State, status.Reason = "waiting", err.Error()
@@ -89,7 +89,7 @@ func (g *gateway) addMetrics() {
 		})
 	}
 	flag("gateway_ready", "1 while a request sent to this gateway would be served.", func() bool { return g.ready() == nil })
-	flag("gateway_damaged_keys", "1 while this gateway's keys are damaged on disk.", func() bool { return g.keys.damage() != nil })
+	flag("gateway_damaged_keys", "1 while this gateway's keys or flags are damaged on disk.", func() bool { return g.damage() != nil })
 	gauge("client_connections", "Clients' connections.", func() float64 { return float64(g.access.Held().Connections) })
 	gauge("client_bytes", "The memory that clients are charged for.", func() float64 {
 		held := g.access.Held()

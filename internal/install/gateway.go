@@ -12,8 +12,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/config/rights"
 )
 
-// A gateway's bundle has its keys, and in place of a configuration a file that gives its unit the rest of the command line.
-const gatewaySuffix, optionsVariable = ".gateway", "OPTIONS="
+// A gateway's bundle has its keys, and in place of a configuration a file that has the rest of its command line.
+const gatewaySuffix = ".gateway"
 
 // CollectGateway reads a gateway's keys from a group's directory. Options are the flags of "keelhaul gateway" but for --keys.
 func CollectGateway(dir, name string, options []string, now time.Time) (*Bundle, error) {
@@ -26,7 +26,8 @@ func CollectGateway(dir, name string, options []string, now time.Time) (*Bundle,
 		}
 	}
 	b := &Bundle{Name: name, Gateway: true, made: now}
-	b.files = map[string][]byte{b.configName(): []byte(optionsVariable + strings.Join(options, " ") + "\n")}
+	content := []byte(strings.Join(options, " ") + "\n")
+	b.files = map[string][]byte{b.configName(): content, path.Join(b.keysName(), config.OptionsSpareFile): config.SpareOptions(content)}
 	err := b.checkGateway(dir)
 	for _, key := range config.GatewayFiles() {
 		if key = path.Join(b.keysName(), key); err == nil {
@@ -61,6 +62,5 @@ func (b *Bundle) Command() string {
 	if !b.Gateway {
 		return ServeCommand(b.Name)
 	}
-	options := strings.TrimPrefix(strings.TrimSpace(string(b.files[b.configName()])), optionsVariable)
-	return fmt.Sprintf("keelhaul gateway --keys %s %s", path.Join(configDir, b.keysName()), options)
+	return fmt.Sprintf("keelhaul gateway --keys %s --options %s", path.Join(configDir, b.keysName()), path.Join(configDir, b.configName()))
 }

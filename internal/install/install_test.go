@@ -287,10 +287,36 @@ func TestAGatewayArrivesWhereItsUnitLooksForIt(t *testing.T) {
 		t.Error("it has been given a seat's files")
 	}
 	unit := strings.ReplaceAll(string(must(deploy.Units.ReadFile(strings.Replace(b.Unit(), "gw-12", ".service", 1)))), "%i", "gw-12")
-	_, file, _ := strings.Cut(unit, "EnvironmentFile=")
-	options := strings.TrimPrefix(string(must(os.ReadFile(m.Root+strings.Fields(file)[0]))), "OPTIONS=")
-	if !strings.Contains(strings.Replace(unit, "$OPTIONS\n", options, 1), "ExecStart="+b.Command()+"\n") {
-		t.Errorf("the unit, with %q, does not run %q", options, b.Command())
+	if !strings.Contains(unit, "ExecStart="+b.Command()+"\n") {
+		t.Errorf("the unit does not run %q", b.Command())
+	}
+	file := m.Root + strings.Fields(b.Command())[5]
+	for _, c := range []struct {
+		content, want string
+		damaged       bool
+	}{
+		{string(must(os.ReadFile(file))), ":2379", false},
+		{"--listen :2479\n\n", ":2479", false},
+		{"--listen :379\n\n", ":379", false},
+		{"\ufeff--listen\r\n:2479\r\n", ":2479", false},
+		{"--listen :2378\n", ":2379", true},
+		{"--listen :23", ":2379", true},
+		{"--listen :2379\x00\x00\x00", ":2379", true},
+		{"--lisen :2479\n", ":2379", true},
+		{"", ":2379", true},
+	} {
+		must(0, os.WriteFile(file, []byte(c.content), 0o600))
+		var got string
+		damage, err := config.LoadGatewayOptions(file, m.Root+strings.Fields(b.Command())[3], func(words []string) error {
+			if len(words) != 2 || words[0] != "--listen" {
+				return os.ErrInvalid
+			}
+			got = words[1]
+			return nil
+		})
+		if err != nil || got != c.want || (damage != nil) != c.damaged {
+			t.Errorf("with %q it listens on %s: %v, %v", c.content, got, damage, err)
+		}
 	}
 	if keys := must(config.LoadGatewayKeys(m.Root + strings.Fields(b.Command())[3])); keys.Name != "gw-12" || keys.Damage != nil {
 		t.Errorf("it has %s's keys: %v", keys.Name, keys.Damage)
