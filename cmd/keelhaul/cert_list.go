@@ -34,8 +34,8 @@ func (r *certRun) listCommand() *cobra.Command {
 		Use: "list", Args: cobra.NoArgs,
 		Short: "List the clients, their certificates and their rights",
 		Long: `List what this directory has issued and signed, with a row for each name, or in JSON an
-object for each certificate. With --connected, list the certificates that the replicas see in
-use, which include those of outside authorities.`,
+object for each certificate. With --connected, list the certificates that the replicas and their
+gateways see in use, which include those of outside authorities.`,
 		Example: "  keelhaul cert list --dir north --expiring 720h --json",
 	}
 	command.Flags().BoolVar(&r.asJSON, "json", false, "print JSON")
@@ -94,8 +94,11 @@ func (l *listing) clients() (clients [][]rights.Listing, _ error) {
 	}
 	answers, failures := make([][]rights.Listing, protocol.MaxSeats), make([]error, protocol.MaxSeats)
 	l.eachSeat(func(seat int) {
-		if err := l.ask(seat, &answers[seat]); err != nil {
+		var silent []string
+		if err := l.ask(seat, &answers[seat], &silent); err != nil {
 			failures[seat] = fmt.Errorf("the clients of %v are left out: %w", protocol.Seat(seat), err)
+		} else if len(silent) > 0 {
+			failures[seat] = fmt.Errorf("the clients of %s are left out: %v has had no answer", strings.Join(silent, ", "), protocol.Seat(seat))
 		}
 	})
 	all := slices.Concat(answers...)
@@ -116,11 +119,17 @@ func (l *listing) clients() (clients [][]rights.Listing, _ error) {
 	return clients, errors.Join(failures...)
 }
 
-func (l *listing) ask(seat int, answer *[]rights.Listing) error {
+func (l *listing) ask(seat int, answer *[]rights.Listing, silent *[]string) error {
 	replica, _ := l.Group.Manifest().Member(protocol.Seat(seat))
 	ctx, cancel := context.WithTimeout(l.ctx, replicasTimeout)
 	defer cancel()
-	return l.Post(ctx, replica, server.CertificatesPath, nil, func(reply io.Reader) error { return json.NewDecoder(reply).Decode(answer) })
+	return l.Post(ctx, replica, server.CertificatesPath, nil, func(reply io.Reader) error {
+		in := json.NewDecoder(reply)
+		if err := in.Decode(answer); err != nil || !in.More() {
+			return err
+		}
+		return in.Decode(silent)
+	})
 }
 
 // printList prints an array, also if it is empty.

@@ -3,6 +3,7 @@ package server
 import (
 	"crypto/x509"
 	"encoding/json"
+	"errors"
 	"net"
 	"net/http"
 	"time"
@@ -11,6 +12,7 @@ import (
 )
 
 // CertificatesPath on the client port gives a [rights.Listing] for each connection, to a client with all rights.
+// That includes its gateways' connections. A second array follows, with the names of any gateways that did not answer.
 const CertificatesPath = "/keelhaul/authority/certificates"
 
 // groupTime is the median of the replicas' clocks, so that a minority of wrong ones expires no certificate.
@@ -33,5 +35,7 @@ func (s *server) listCertificates(w http.ResponseWriter, r *http.Request) {
 	}
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(time.Minute)) // any real connection can do that
 	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(s.access.Certificates()) // fails only if the client has gone
+	behind, silent := s.dock.Load().Certificates(r.Context())
+	out := json.NewEncoder(w)
+	_ = errors.Join(out.Encode(append(s.access.Certificates(), behind...)), out.Encode(silent)) // fails only if the client has gone
 }

@@ -4,6 +4,7 @@
 
 *Since then.* Writes start under [permits](../bugs/a-write-started-on-a-gateways-old-news.md), streams and renewals are kept [on evidence of a blackout](../bugs/a-cut-off-gateway-left-its-watches-silent.md),
 and a far gateway [keeps a link warm](a-far-gateway-keeps-a-link-warm.md).
+`cert list --connected` has each replica ask its gateways, since a cabinet may not be reachable from outside. A gateway reads its own file of flags, since systemd could not fall back on a spare copy.
 
 **Problem.** Every controller connected to a replica. So more machines did not help, a replica's death was a wave of handshakes, and clients' packets used up the voters' cores.
 

@@ -41,6 +41,7 @@ func TestAGatewayInACabinet(t *testing.T) {
 
 	t.Run("a client needs both its rights and the gateway's", c.bothRights)
 	t.Run("leases, trails and top name the client", c.names)
+	t.Run("its clients are listed", c.listed)
 	t.Run("another name is sent away", c.otherName)
 	t.Run("a thief of its key gets no more", c.thief)
 	t.Run("only a gateway may link", c.noGateway)
@@ -97,6 +98,18 @@ func (c *cabinet) names(t *testing.T) {
 	eventually(t, func(context.Context) error {
 		return says(errors.New(must(guarded.output("top", "--for", "10ms"))), "at 1 of 1 gateways")
 	})
+}
+
+func (c *cabinet) listed(t *testing.T) {
+	c.issue("rtu-12-behind", "--write", "sub/12/")
+	behind := c.inside.identity("rtu-12-behind")
+	eventually(t, func(ctx context.Context) error {
+		behind.etcd.Get(ctx, "sub/12/tap")
+		output, err := keelhaul("cert", "list", "--connected", "--dir", c.Dir())
+		return errors.Join(err, says(errors.New(output), "rtu-12-behind"))
+	})
+	thief := v1.NewGatewaysClient(c.dial(0, c.identity("gw-12").tls))
+	refused(t, "no census", map[string]error{"a report that nobody asked for": errorOf(thief.Report(c.ctx, &v1.ReportRequest{Last: true}))})
 }
 
 func (c *cabinet) otherName(t *testing.T) {

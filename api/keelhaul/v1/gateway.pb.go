@@ -417,7 +417,9 @@ type Downward struct {
 	Sealed   *SealedIndex `protobuf:"bytes,6,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	Outcomes []*Outcome   `protobuf:"bytes,7,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// The seal of these outcomes and of later ones, as in Replies.
-	Seal          []byte `protobuf:"bytes,8,opt,name=seal,proto3" json:"seal,omitempty"`
+	Seal []byte `protobuf:"bytes,8,opt,name=seal,proto3" json:"seal,omitempty"`
+	// An operator wants to know the certificates of the gateway's clients.
+	Census        bool `protobuf:"varint,9,opt,name=census,proto3" json:"census,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -506,6 +508,13 @@ func (x *Downward) GetSeal() []byte {
 		return x.Seal
 	}
 	return nil
+}
+
+func (x *Downward) GetCensus() bool {
+	if x != nil {
+		return x.Census
+	}
+	return false
 }
 
 // A SealedIndex is a seal on a state at or after an index.
@@ -885,6 +894,95 @@ func (*JudgeResponse) Descriptor() ([]byte, []int) {
 	return file_keelhaul_v1_gateway_proto_rawDescGZIP(), []int{8}
 }
 
+type ReportRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Some certificates in JSON, one on each line, as "keelhaul cert list --json" shows it.
+	Listings      []byte `protobuf:"bytes,1,opt,name=listings,proto3" json:"listings,omitempty"`
+	Last          bool   `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportRequest) Reset() {
+	*x = ReportRequest{}
+	mi := &file_keelhaul_v1_gateway_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportRequest) ProtoMessage() {}
+
+func (x *ReportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelhaul_v1_gateway_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
+func (*ReportRequest) Descriptor() ([]byte, []int) {
+	return file_keelhaul_v1_gateway_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ReportRequest) GetListings() []byte {
+	if x != nil {
+		return x.Listings
+	}
+	return nil
+}
+
+func (x *ReportRequest) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
+}
+
+type ReportResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportResponse) Reset() {
+	*x = ReportResponse{}
+	mi := &file_keelhaul_v1_gateway_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportResponse) ProtoMessage() {}
+
+func (x *ReportResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelhaul_v1_gateway_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
+func (*ReportResponse) Descriptor() ([]byte, []int) {
+	return file_keelhaul_v1_gateway_proto_rawDescGZIP(), []int{10}
+}
+
 var File_keelhaul_v1_gateway_proto protoreflect.FileDescriptor
 
 const file_keelhaul_v1_gateway_proto_rawDesc = "" +
@@ -916,7 +1014,7 @@ const file_keelhaul_v1_gateway_proto_rawDesc = "" +
 	"\x05fresh\x18\x01 \x01(\bR\x05fresh\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\fR\x05whole\x12\x14\n" +
 	"\x05added\x18\x03 \x03(\x06R\x05added\x12\x10\n" +
-	"\x03sum\x18\x04 \x01(\x06R\x03sum\"\x8d\x02\n" +
+	"\x03sum\x18\x04 \x01(\x06R\x03sum\"\xa5\x02\n" +
 	"\bDownward\x12\x12\n" +
 	"\x04beat\x18\x01 \x01(\x04R\x04beat\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\x04R\x05heard\x12\x12\n" +
@@ -925,7 +1023,8 @@ const file_keelhaul_v1_gateway_proto_rawDesc = "" +
 	"\achanges\x18\x05 \x03(\fR\achanges\x120\n" +
 	"\x06sealed\x18\x06 \x01(\v2\x18.keelhaul.v1.SealedIndexR\x06sealed\x120\n" +
 	"\boutcomes\x18\a \x03(\v2\x14.keelhaul.v1.OutcomeR\boutcomes\x12\x12\n" +
-	"\x04seal\x18\b \x01(\fR\x04seal\"M\n" +
+	"\x04seal\x18\b \x01(\fR\x04seal\x12\x16\n" +
+	"\x06census\x18\t \x01(\bR\x06census\"M\n" +
 	"\vSealedIndex\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -955,7 +1054,11 @@ const file_keelhaul_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"seen_index\x18\x02 \x01(\x03R\tseenIndex\x12\x14\n" +
 	"\x05later\x18\x03 \x01(\fR\x05later\"\x0f\n" +
-	"\rJudgeResponse*\x81\x01\n" +
+	"\rJudgeResponse\"?\n" +
+	"\rReportRequest\x12\x1a\n" +
+	"\blistings\x18\x01 \x01(\fR\blistings\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\bR\x04last\"\x10\n" +
+	"\x0eReportResponse*\x81\x01\n" +
 	"\x04Fate\x12\x11\n" +
 	"\rFATE_ANSWERED\x10\x00\x12\x10\n" +
 	"\fFATE_UNKNOWN\x10\x01\x12\x0e\n" +
@@ -965,10 +1068,11 @@ const file_keelhaul_v1_gateway_proto_rawDesc = "" +
 	"\x0fFATE_OVERLOADED\x10\x04\x12\x0e\n" +
 	"\n" +
 	"FATE_FINAL\x10\x05\x12\r\n" +
-	"\tFATE_COLD\x10\x062\x82\x01\n" +
+	"\tFATE_COLD\x10\x062\xc5\x01\n" +
 	"\bGateways\x126\n" +
 	"\x04Link\x12\x13.keelhaul.v1.Upward\x1a\x15.keelhaul.v1.Downward(\x010\x01\x12>\n" +
-	"\x05Judge\x12\x19.keelhaul.v1.JudgeRequest\x1a\x1a.keelhaul.v1.JudgeResponseB9Z7github.com/keelhaul/keelhaul/api/keelhaul/v1;keelhaulv1b\x06proto3"
+	"\x05Judge\x12\x19.keelhaul.v1.JudgeRequest\x1a\x1a.keelhaul.v1.JudgeResponse\x12A\n" +
+	"\x06Report\x12\x1a.keelhaul.v1.ReportRequest\x1a\x1b.keelhaul.v1.ReportResponseB9Z7github.com/keelhaul/keelhaul/api/keelhaul/v1;keelhaulv1b\x06proto3"
 
 var (
 	file_keelhaul_v1_gateway_proto_rawDescOnce sync.Once
@@ -983,36 +1087,40 @@ func file_keelhaul_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_keelhaul_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelhaul_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_keelhaul_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_keelhaul_v1_gateway_proto_goTypes = []any{
-	(Fate)(0),             // 0: keelhaul.v1.Fate
-	(*Upward)(nil),        // 1: keelhaul.v1.Upward
-	(*Envelope)(nil),      // 2: keelhaul.v1.Envelope
-	(*Marks)(nil),         // 3: keelhaul.v1.Marks
-	(*Downward)(nil),      // 4: keelhaul.v1.Downward
-	(*SealedIndex)(nil),   // 5: keelhaul.v1.SealedIndex
-	(*Outcome)(nil),       // 6: keelhaul.v1.Outcome
-	(*Standing)(nil),      // 7: keelhaul.v1.Standing
-	(*JudgeRequest)(nil),  // 8: keelhaul.v1.JudgeRequest
-	(*JudgeResponse)(nil), // 9: keelhaul.v1.JudgeResponse
+	(Fate)(0),              // 0: keelhaul.v1.Fate
+	(*Upward)(nil),         // 1: keelhaul.v1.Upward
+	(*Envelope)(nil),       // 2: keelhaul.v1.Envelope
+	(*Marks)(nil),          // 3: keelhaul.v1.Marks
+	(*Downward)(nil),       // 4: keelhaul.v1.Downward
+	(*SealedIndex)(nil),    // 5: keelhaul.v1.SealedIndex
+	(*Outcome)(nil),        // 6: keelhaul.v1.Outcome
+	(*Standing)(nil),       // 7: keelhaul.v1.Standing
+	(*JudgeRequest)(nil),   // 8: keelhaul.v1.JudgeRequest
+	(*JudgeResponse)(nil),  // 9: keelhaul.v1.JudgeResponse
+	(*ReportRequest)(nil),  // 10: keelhaul.v1.ReportRequest
+	(*ReportResponse)(nil), // 11: keelhaul.v1.ReportResponse
 }
 var file_keelhaul_v1_gateway_proto_depIdxs = []int32{
-	3, // 0: keelhaul.v1.Upward.marks:type_name -> keelhaul.v1.Marks
-	2, // 1: keelhaul.v1.Upward.envelopes:type_name -> keelhaul.v1.Envelope
-	8, // 2: keelhaul.v1.Upward.shown:type_name -> keelhaul.v1.JudgeRequest
-	7, // 3: keelhaul.v1.Downward.standing:type_name -> keelhaul.v1.Standing
-	5, // 4: keelhaul.v1.Downward.sealed:type_name -> keelhaul.v1.SealedIndex
-	6, // 5: keelhaul.v1.Downward.outcomes:type_name -> keelhaul.v1.Outcome
-	0, // 6: keelhaul.v1.Outcome.fate:type_name -> keelhaul.v1.Fate
-	1, // 7: keelhaul.v1.Gateways.Link:input_type -> keelhaul.v1.Upward
-	8, // 8: keelhaul.v1.Gateways.Judge:input_type -> keelhaul.v1.JudgeRequest
-	4, // 9: keelhaul.v1.Gateways.Link:output_type -> keelhaul.v1.Downward
-	9, // 10: keelhaul.v1.Gateways.Judge:output_type -> keelhaul.v1.JudgeResponse
-	9, // [9:11] is the sub-list for method output_type
-	7, // [7:9] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	3,  // 0: keelhaul.v1.Upward.marks:type_name -> keelhaul.v1.Marks
+	2,  // 1: keelhaul.v1.Upward.envelopes:type_name -> keelhaul.v1.Envelope
+	8,  // 2: keelhaul.v1.Upward.shown:type_name -> keelhaul.v1.JudgeRequest
+	7,  // 3: keelhaul.v1.Downward.standing:type_name -> keelhaul.v1.Standing
+	5,  // 4: keelhaul.v1.Downward.sealed:type_name -> keelhaul.v1.SealedIndex
+	6,  // 5: keelhaul.v1.Downward.outcomes:type_name -> keelhaul.v1.Outcome
+	0,  // 6: keelhaul.v1.Outcome.fate:type_name -> keelhaul.v1.Fate
+	1,  // 7: keelhaul.v1.Gateways.Link:input_type -> keelhaul.v1.Upward
+	8,  // 8: keelhaul.v1.Gateways.Judge:input_type -> keelhaul.v1.JudgeRequest
+	10, // 9: keelhaul.v1.Gateways.Report:input_type -> keelhaul.v1.ReportRequest
+	4,  // 10: keelhaul.v1.Gateways.Link:output_type -> keelhaul.v1.Downward
+	9,  // 11: keelhaul.v1.Gateways.Judge:output_type -> keelhaul.v1.JudgeResponse
+	11, // 12: keelhaul.v1.Gateways.Report:output_type -> keelhaul.v1.ReportResponse
+	10, // [10:13] is the sub-list for method output_type
+	7,  // [7:10] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_keelhaul_v1_gateway_proto_init() }
@@ -1026,7 +1134,7 @@ func file_keelhaul_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelhaul_v1_gateway_proto_rawDesc), len(file_keelhaul_v1_gateway_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,8 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Gateways_Link_FullMethodName  = "/keelhaul.v1.Gateways/Link"
-	Gateways_Judge_FullMethodName = "/keelhaul.v1.Gateways/Judge"
+	Gateways_Link_FullMethodName   = "/keelhaul.v1.Gateways/Link"
+	Gateways_Judge_FullMethodName  = "/keelhaul.v1.Gateways/Judge"
+	Gateways_Report_FullMethodName = "/keelhaul.v1.Gateways/Report"
 )
 
 // GatewaysClient is the client API for Gateways service.
@@ -36,6 +37,8 @@ type GatewaysClient interface {
 	Link(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Upward, Downward], error)
 	// Judge presents a client's seals, and fails if replies that came with a later seal must not be sent.
 	Judge(ctx context.Context, in *JudgeRequest, opts ...grpc.CallOption) (*JudgeResponse, error)
+	// Report answers a census, on the connection of the link that asked.
+	Report(ctx context.Context, in *ReportRequest, opts ...grpc.CallOption) (*ReportResponse, error)
 }
 
 type gatewaysClient struct {
@@ -69,6 +72,16 @@ func (c *gatewaysClient) Judge(ctx context.Context, in *JudgeRequest, opts ...gr
 	return out, nil
 }
 
+func (c *gatewaysClient) Report(ctx context.Context, in *ReportRequest, opts ...grpc.CallOption) (*ReportResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReportResponse)
+	err := c.cc.Invoke(ctx, Gateways_Report_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // GatewaysServer is the server API for Gateways service.
 // All implementations must embed UnimplementedGatewaysServer
 // for forward compatibility.
@@ -82,6 +95,8 @@ type GatewaysServer interface {
 	Link(grpc.BidiStreamingServer[Upward, Downward]) error
 	// Judge presents a client's seals, and fails if replies that came with a later seal must not be sent.
 	Judge(context.Context, *JudgeRequest) (*JudgeResponse, error)
+	// Report answers a census, on the connection of the link that asked.
+	Report(context.Context, *ReportRequest) (*ReportResponse, error)
 	mustEmbedUnimplementedGatewaysServer()
 }
 
@@ -97,6 +112,9 @@ func (UnimplementedGatewaysServer) Link(grpc.BidiStreamingServer[Upward, Downwar
 }
 func (UnimplementedGatewaysServer) Judge(context.Context, *JudgeRequest) (*JudgeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Judge not implemented")
+}
+func (UnimplementedGatewaysServer) Report(context.Context, *ReportRequest) (*ReportResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Report not implemented")
 }
 func (UnimplementedGatewaysServer) mustEmbedUnimplementedGatewaysServer() {}
 func (UnimplementedGatewaysServer) testEmbeddedByValue()                  {}
@@ -144,6 +162,24 @@ func _Gateways_Judge_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Gateways_Report_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReportRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(GatewaysServer).Report(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Gateways_Report_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(GatewaysServer).Report(ctx, req.(*ReportRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Gateways_ServiceDesc is the grpc.ServiceDesc for Gateways service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -154,6 +190,10 @@ var Gateways_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Judge",
 			Handler:    _Gateways_Judge_Handler,
+		},
+		{
+			MethodName: "Report",
+			Handler:    _Gateways_Report_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

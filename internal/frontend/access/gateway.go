@@ -22,6 +22,12 @@ func (c *Caller) IsGateway() bool {
 	return b == nil && !c.stranger || b != nil && len(b.For) > 0
 }
 
+// SpeaksFor reports whether the caller is a gateway that may pass on the requests of a name.
+func (c *Caller) SpeaksFor(name string) bool {
+	b := c.badge.Load()
+	return c.IsGateway() && (b == nil || b.SpeaksFor(name))
+}
+
 // Readable returns a test of the keys that the caller may read. Its answers count only if Err is nil after them.
 func (c *Caller) Readable() func(key []byte) bool {
 	b := c.badge.Load()

@@ -42,6 +42,7 @@ type Config struct {
 type Dock struct {
 	pb.UnimplementedGatewaysServer
 	config Config
+	census census
 
 	mutex sync.Mutex
 	// links is true for those that gateways use, and false for those that they only consider.

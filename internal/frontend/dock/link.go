@@ -2,6 +2,7 @@ package dock
 
 import (
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -52,6 +53,9 @@ type link struct {
 	// While verdict is set, the gateway's seals are being judged, and its messages wait in held.
 	verdict chan error
 	held    []heldMessage
+
+	// censusDue goes with the next message.
+	censusDue atomic.Bool
 
 	calls calls
 	feed  feed
@@ -189,7 +193,7 @@ func (l *link) speak(now time.Time) bool {
 	}
 	l.feed.take(out, l.dock.config.Backend)
 	out.Beat, out.Heard, out.Held = uint64(l.clock(now).Milliseconds()), l.heard, uint32(now.Sub(l.heardAt).Milliseconds())
-	l.spokeAt = now
+	l.spokeAt, out.Census = now, l.censusDue.Swap(false)
 	l.call.Send(out, nil)
 	return true
 }

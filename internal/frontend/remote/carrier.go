@@ -19,6 +19,8 @@ type world interface {
 	connect(*link) wire
 	Settle(_ batcher.Ticket, i int, _ backend.Reply, _ error)
 	tell(changes [][]byte, sealed *pb.SealedIndex)
+	// report answers a census.
+	report(to pb.GatewaysClient)
 	// othersAreOut is [witnesses.areOut].
 	othersAreOut() bool
 }
@@ -70,6 +72,9 @@ func (c *carrier) handle(e event, now time.Time) {
 	// A link that has been left gets no marks, so its changes may lack keys that are watched.
 	if l == c.current {
 		c.world.tell(e.message.Changes, e.message.Sealed)
+	}
+	if e.message.Census {
+		c.world.report(l.wire.judge())
 	}
 	for _, outcome := range e.message.Outcomes {
 		c.conclude(l, outcome, now)

@@ -171,3 +171,16 @@ func TestAFarGatewayKeepsACheapLinkWarm(t *testing.T) {
 		}
 	})
 }
+
+func TestACensusNamesTheGatewaysThatDoNotAnswer(t *testing.T) {
+	story(t, 1, func(r *rig) {
+		p := r.gateway().inUse()
+		if _, silent := p.dock.Certificates(r.ctx); silent != nil {
+			t.Error("it misses", silent)
+		}
+		p.pause(true)
+		if _, silent := p.dock.Certificates(r.ctx); len(silent) != 1 {
+			t.Error("it misses", silent)
+		}
+	})
+}

@@ -77,8 +77,9 @@ type Backend struct {
 	sealed atomic.Pointer[pb.SealedIndex]
 	joined chan struct{}
 
-	reporting sync.Mutex
-	followers atomic.Pointer[[]func([]byte)]
+	// reporting is held while a lost revision is reported, and answering during a census.
+	reporting, answering sync.Mutex
+	followers            atomic.Pointer[[]func([]byte)]
 }
 
 // View is how a gateway stands with its group. Nobody may change it.
