@@ -104,7 +104,7 @@ func serveAt(template *x509.Certificate, hosts []string) error {
 	return nil
 }
 
-// OptionsSpareFile, among a gateway's keys, has the file of its flags as that was made.
+// OptionsSpareFile lies among a gateway's keys, and has the file of its flags as that was made.
 const OptionsSpareFile = "options." + SpareFile
 
 // SpareOptions returns the content of such a copy.
