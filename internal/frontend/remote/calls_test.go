@@ -128,6 +128,31 @@ func TestAWriteOnANewLinkWaitsForThoseOnTheOld(t *testing.T) {
 	}
 }
 
+// The first write is still on a slow way, and its permit good, when a quick way opens.
+func TestAWriteOnAQuickLinkDoesNotOvertakeOneOnASlow(t *testing.T) {
+	story(t, 2, func(r *rig) {
+		r.roundTrip = 600 * ms
+		g, hasty := r.gateway(), new(client)
+		time.Sleep(2 * time.Second)
+		first := g.inUse()
+		first.lingers.Store(true)
+		start(g, put("breaker", "closed"), hasty)
+		time.Sleep(15 * ms)
+		r.roundTrip = 10 * ms
+		first.dead.Store(true)
+		for _, p := range r.replicas { // since the warm link is slow too
+			p.hangUp(&p.near)
+		}
+		hasty.gone.Store(true)
+		time.Sleep(ms)
+		r.must(do(g, put("breaker", "open")).err)
+		time.Sleep(time.Second)
+		if value := r.value("breaker"); value != "open" {
+			t.Error("the breaker is", value)
+		}
+	})
+}
+
 func TestAWriteWhoseClientHasLeftIsWithdrawn(t *testing.T) {
 	story(t, 1, func(r *rig) {
 		g, hasty := r.gateway(), new(client)
@@ -136,6 +161,24 @@ func TestAWriteWhoseClientHasLeftIsWithdrawn(t *testing.T) {
 		time.Sleep(150 * ms)
 		hasty.gone.Store(true)
 		time.Sleep(50 * ms)
+		g.inUse().queue.shut.Store(false)
+		if err := (<-outcome).err; !errors.Is(err, backend.ErrRefused) || r.count("n") != 0 {
+			t.Errorf("it ended with %v, and counts %d", err, r.count("n"))
+		}
+	})
+}
+
+// On a slow link a permit has some slack, in which only the withdrawal stops the write.
+func TestAWriteIsWithdrawnBeforeItsPermitLapses(t *testing.T) {
+	story(t, 1, func(r *rig) {
+		r.roundTrip = 600 * ms
+		g, hasty := r.gateway(), new(client)
+		time.Sleep(2 * time.Second)
+		g.inUse().queue.shut.Store(true)
+		outcome := start(g, add("n"), hasty)
+		time.Sleep(15 * ms)
+		hasty.gone.Store(true)
+		time.Sleep(r.roundTrip/2 + 80*ms)
 		g.inUse().queue.shut.Store(false)
 		if err := (<-outcome).err; !errors.Is(err, backend.ErrRefused) || r.count("n") != 0 {
 			t.Errorf("it ended with %v, and counts %d", err, r.count("n"))
