@@ -57,6 +57,8 @@ type replica struct {
 	dead, weary     atomic.Bool
 	// lingers lets packets through one by one, and keeps back the end of a connection.
 	lingers atomic.Bool
+	// perByte is how long the paths take to carry each byte.
+	perByte atomic.Int64
 	trouble atomic.Pointer[error]
 	// forgets makes requests take effect, and end as unknown. refusal refuses them, and skips loses changes.
 	forgets, skips atomic.Bool
@@ -237,6 +239,7 @@ func (p *replica) carry(to, from net.Conn, v *valve) {
 		}()
 		for next := range packets {
 			time.Sleep(time.Until(next.due))
+			time.Sleep(time.Duration(p.perByte.Load() * int64(len(next.data))))
 			if v.pass(p.rig.ctx); len(next.data) > 0 {
 				to.Write(next.data)
 			}
