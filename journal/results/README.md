@@ -86,3 +86,4 @@ Three pages sum up the runs until `ad3443f`: [the 77 promises](2027-01-07-the-77
 | 2027-01-09 | [Attempts on the drawn first epoch](2027-01-09-attempts-on-the-drawn-first-epoch.md) | `0223ec6` | One mutant survived; no epoch repeated in 14 reverts |
 | 2027-01-10 | [The cost of format 7](2027-01-10-the-cost-of-format-7.md) | `1ab0bc8` | None that showed; 20,000 fresh seeds held |
 | 2027-01-10 | [Attempts on gateways](2027-01-10-attempts-on-gateways.md) | `32098cb` | A damaged command line outlived its worker; the witness blamed a promised refusal; no wrong answer |
+| 2027-01-10 | [Attempts on overload and permits](2027-01-10-attempts-on-overload-and-permits.md) | `048fb18` | In the model, an overload never ended at a delay of 150 ms; a slow write fails through a gateway; no wrong answer |
