@@ -238,12 +238,14 @@ func TestClientsOfOneProcessTakeTurnsToConnect(t *testing.T) {
 		if made := readAll(); made > int64(3*len(g.Replicas)*dialsAtOnce) {
 			t.Errorf("a stall cost %d connections", made)
 		}
+		home := func(c *Client) bool { return ranked(c, g)[0] == g.Replicas[0] }
+		// A third began there, but the stall may have moved a few.
+		leavers := int64(len(slices.DeleteFunc(slices.Clone(fleet), func(c *Client) bool { return !home(c) })))
 		g.Replicas[0].Set(faults{Paused: true})
-		if made := readAll(); made < clients/3 || made > clients/2 {
-			t.Errorf("%d clients left a paused replica with %d connections", clients/3, made)
+		if made := readAll(); leavers < clients/4 || made < leavers || made > clients/2 {
+			t.Errorf("%d clients left a paused replica with %d connections", leavers, made)
 		}
 		g.Set(faults{})
-		home := func(c *Client) bool { return ranked(c, g)[0] == g.Replicas[0] }
 		if readAll(); !slices.ContainsFunc(fleet, home) {
 			t.Error("none has gone back")
 		}

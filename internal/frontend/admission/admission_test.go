@@ -192,7 +192,7 @@ func TestTheLoadComesBackFromAnyState(t *testing.T) {
 	for seed := range uint64(map[bool]int{true: 16, false: 100}[testing.Short()]) {
 		random := rand.New(rand.NewPCG(2, seed))
 		number := func() int {
-			return []int{0, -1, math.MaxInt, math.MinInt, random.Int(), random.IntN(1 << 14), random.IntN(5e9)}[random.IntN(7)]
+			return []int{0, -1, math.MaxInt, math.MinInt, random.Int(), random.IntN(1 << 14), int(random.Int64N(5e9))}[random.IntN(7)]
 		}
 		span := func() time.Duration { return time.Duration(number()) }
 		s := scene{
