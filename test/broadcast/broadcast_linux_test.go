@@ -119,7 +119,9 @@ type client struct {
 
 func (c *client) connect() *grpc.ClientConn {
 	conn := must(grpc.NewClient(c.address, grpc.WithTransportCredentials(credentials.NewTLS(c.keys)),
-		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) { return c.dialer.DialContext(ctx, "tcp", address) })))
+		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			return c.dialer.DialContext(ctx, "tcp", address)
+		})))
 	context.AfterFunc(c.ctx, func() { conn.Close() })
 	return conn
 }
