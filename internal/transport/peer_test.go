@@ -208,13 +208,17 @@ func TestACopyOfAReplyThatIsStillQueuedIsNotSent(t *testing.T) {
 func TestReconnectsAfterRestart(t *testing.T) {
 	g := newGroup(t)
 	sender, _ := g.collect(0)
+	// This keeps the port between two starts, when any other socket could take it.
+	port := must(g.listeners[1].(*net.TCPListener).File())
+	defer port.Close()
 	for range 3 {
 		receiver, arrivals := g.collect(1)
 		await(t, func() bool { sender.Send(1, transport.Data, []byte{1}); return len(arrivals) > 0 })
 		receiver.Close()
-		g.listeners[1] = must(net.Listen("tcp", g.addresses[1]))
+		g.listeners[1] = must(net.FileListener(port))
 		await(t, func() bool { return !sender.Connected(1, transport.Data) })
 	}
+	g.listeners[1].Close()
 }
 
 func TestLeavesAConnectionThatSwallowsBytes(t *testing.T) {
