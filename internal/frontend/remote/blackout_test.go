@@ -136,17 +136,30 @@ func TestEvidenceOfABlackoutDoesNotLast(t *testing.T) {
 }
 
 func TestAFarGatewayKeepsItsWatchesWhileItMoves(t *testing.T) {
-	story(t, 2, func(r *rig) {
-		r.roundTrip = 900 * ms
-		g := r.gateway()
-		w := g.watch("n", "", (*watch.Stream).LeaveInAnyOutage)
-		time.Sleep(20 * time.Second)
-		for _, p := range r.replicas { // the warm link too
-			p.hangUp(&p.near)
-		}
-		r.must(do(r.Backend, add("n")).err)
-		r.sees(6*time.Second, w, "1")
-	})
+	for _, fault := range []func(*rig, *gateway){
+		func(_ *rig, g *gateway) { g.inUse().kill() },
+		func(r *rig, g *gateway) { // the warm link too
+			g.inUse().kill()
+			for _, p := range r.replicas {
+				p.hangUp(&p.near)
+			}
+		},
+		func(r *rig, _ *gateway) {
+			for _, p := range r.replicas {
+				p.hangUp(&p.near)
+			}
+		},
+	} {
+		story(t, 2, func(r *rig) {
+			r.roundTrip = 900 * ms
+			g := r.gateway()
+			w := g.watch("n", "", (*watch.Stream).LeaveInAnyOutage)
+			time.Sleep(20 * time.Second)
+			fault(r, g)
+			r.must(do(r.Backend, add("n")).err)
+			r.sees(6*time.Second, w, "1")
+		})
+	}
 }
 
 func TestLinksThatFailAtOnceAreAnOutage(t *testing.T) {

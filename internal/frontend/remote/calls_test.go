@@ -31,8 +31,8 @@ func TestRequestsPassOverALongPath(t *testing.T) {
 				time.Sleep(37 * ms)
 			}
 			r.sees(roundTrip, w, want...)
-			view := g.View() // before a large write fills the path
-			if r.must(do(g, put("large", strings.Repeat("x", 500<<10))).err); r.count("n") != 30 || g.inUse() != used || (view.RoundTrip-roundTrip).Abs() > 30*ms || used.histories.Load() > 0 {
+			r.must(do(g, put("large", strings.Repeat("x", 500<<10))).err)
+			if view := g.View(); r.count("n") != 30 || g.inUse() != used || (view.RoundTrip-roundTrip).Abs() > 30*ms || used.histories.Load() > 0 {
 				t.Errorf("over %v it counted to %d with %d reads of history, and has %+v", roundTrip, r.count("n"), used.histories.Load(), view)
 			}
 			if skew := time.Until(g.Now()) - time.Hour; skew.Abs() > roundTrip+ms {

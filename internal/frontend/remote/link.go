@@ -1,9 +1,11 @@
 package remote
 
 import (
+	"slices"
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/batcher"
 )
 
 const (
@@ -15,12 +17,14 @@ const (
 	wordInterval = time.Second
 	// freshLook is for how long a look at a client holds, apart from the time that the news takes. A replica allows its own looks as much.
 	freshLook = 50 * time.Millisecond
+	// A link is given time to carry a message at thinnest bytes a second. Half a second's worth makes it a long one.
+	thinnest = 8000
 )
 
 // A wire carries one link. No method may block.
 type wire interface {
 	// send may be called unless the wire is full.
-	send(*pb.Upward)
+	send(m *pb.Upward, size int)
 	full() bool
 	// backlog is the bytes that it has yet to send, and received those that have come.
 	backlog() int
@@ -62,6 +66,9 @@ type link struct {
 
 	// spoke is this end's clock in its latest message, and heard that in the latest which has arrived.
 	spoke, heard uint64
+	// long has the long messages that may be on their way. Those that were sent up to queued have waited behind a very long one.
+	long   []longMessage
+	queued uint64
 	// Nothing has come for silent, and nothing has been heard for deaf. They count ticks, so
 	// that a pause of this process is not held against the replica.
 	silent, deaf time.Duration
@@ -72,9 +79,24 @@ type link struct {
 	calls map[uint64]*call
 }
 
+type longMessage struct {
+	sent  uint64
+	bytes int
+}
+
 // patience is how long the link may be silent.
 func (l *link) patience() time.Duration {
 	return leastPatience + 2*min(max(l.roundTrip, 0), longestRoundTrip)
+}
+
+// deafness is how long the replica may hear nothing new. It hears a message only when that is whole.
+// One that takes longer than a call lasts is of no use, and must not keep renewals waiting behind it.
+func (l *link) deafness() time.Duration {
+	var crossing time.Duration
+	for _, m := range l.long {
+		crossing = max(crossing, time.Duration(m.bytes)*time.Second/thinnest)
+	}
+	return max(2*l.patience(), min(l.patience()+crossing, batcher.ReplyTimeout))
 }
 
 // permit is for how long after the latest beat a write may start, if its client is found waiting after now. The beat took
@@ -90,10 +112,8 @@ func (l *link) hear(m *pb.Downward, now time.Time) {
 		l.greeted, l.roundTrip, l.quickest = now, now.Sub(l.opened)/2, now.Sub(l.opened)/2
 	}
 	if m.Heard != l.heard {
-		sample := min(max(time.Duration(l.clock(now)-m.Heard-uint64(m.Held))*time.Millisecond, 0), longestRoundTrip)
-		l.roundTrip = min(max(l.roundTrip, 0), longestRoundTrip)
-		l.quickest = min(sample, max(l.quickest, 0)*7/8+sample/8)
-		l.heard, l.deaf, l.roundTrip = m.Heard, 0, l.roundTrip+max((sample-l.roundTrip)/2, (sample-l.roundTrip)/8)
+		l.heard, l.deaf = m.Heard, 0
+		l.measure(time.Duration(m.Held)*time.Millisecond, now)
 	}
 	if m.Standing != nil {
 		l.standing, l.standingAt = m.Standing, now
@@ -104,6 +124,23 @@ func (l *link) hear(m *pb.Downward, now time.Time) {
 	if m.Seal != nil {
 		l.seal = m.Seal
 	}
+}
+
+// measure takes the round trip of the latest message that was heard, unless that shows the link's width more than its length.
+func (l *link) measure(held time.Duration, now time.Time) {
+	l.long = slices.DeleteFunc(l.long, func(m longMessage) bool {
+		if m.sent <= l.heard && m.bytes > messageBytes {
+			l.queued = l.clock(now)
+		}
+		return m.sent < l.heard || m.sent > l.clock(now)
+	})
+	if l.queued = min(l.queued, l.clock(now)); l.heard <= l.queued {
+		return
+	}
+	sample := min(max(time.Duration(l.clock(now)-l.heard)*time.Millisecond-held, 0), longestRoundTrip)
+	l.roundTrip = min(max(l.roundTrip, 0), longestRoundTrip)
+	l.quickest = min(sample, max(l.quickest, 0)*7/8+sample/8)
+	l.roundTrip += max((sample-l.roundTrip)/2, (sample-l.roundTrip)/8)
 }
 
 func (l *link) tick() {
@@ -121,7 +158,10 @@ func (l *link) send(m *pb.Upward, now time.Time) {
 	if m.Echo, m.Sent = l.beat, l.spoke; len(m.Envelopes)+len(m.Awaited) > 0 {
 		m.Permit = uint32(l.permit(now).Milliseconds())
 	}
-	l.wire.send(m)
+	size := m.SizeVT()
+	if l.wire.send(m, size); size > thinnest/2 {
+		l.long = append(l.long, longMessage{l.spoke, size})
+	}
 }
 
 // A grade says how well a link would serve.
@@ -136,7 +176,7 @@ const (
 
 func (l *link) grade() grade {
 	switch {
-	case l == nil || l.ended || l.standing == nil || l.silent > l.patience() || l.deaf > 2*l.patience():
+	case l == nil || l.ended || l.standing == nil || l.silent > l.patience() || l.deaf > l.deafness():
 		return dead
 	case l.standing.Trouble != "":
 		return troubled
@@ -151,7 +191,7 @@ func (l *link) hopeless() bool {
 	if l.standing == nil {
 		return l.silent > firstWord
 	}
-	return max(l.silent, l.deaf) > 4*l.patience()
+	return l.silent > 4*l.patience() || l.deaf > max(4*l.patience(), l.deafness())
 }
 
 func (l *link) end() {

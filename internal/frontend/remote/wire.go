@@ -31,8 +31,8 @@ type grpcWire struct {
 	read   atomic.Uint64
 }
 
-func (w *grpcWire) send(m *pb.Upward) {
-	w.queued.Add(int64(m.SizeVT()))
+func (w *grpcWire) send(m *pb.Upward, size int) {
+	w.queued.Add(int64(size))
 	select {
 	case w.outbox <- m:
 	default:
