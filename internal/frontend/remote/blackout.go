@@ -8,13 +8,16 @@ import (
 
 // A gateway that cannot serve must say so, or its clients' watches would be silent while the group goes on. But if the group serves
 // nobody, they miss nothing, and to send them all away would only cost a wave of handshakes. Silence fits both cases, so it
-// proves nothing. Only two things count as evidence of a blackout:
+// proves nothing. Streams are kept only on one of these:
 //
-//   - So many members are known not to serve, by their word or by their closed ports, that the rest are no majority.
-//   - Most of the gateways say that they cannot serve either, and none that it can: see witnesses.go.
+//   - So many members say that they cannot serve that the rest are no majority.
+//   - Every other gateway that clients are told of says that it cannot serve either: see witnesses.go.
+//   - They are told of no other, and so many members say so or have closed ports.
+//
+// The last two may be a cut. But then the clients have nowhere better to go.
 
 const (
-	// longestBlackout bounds the harm of false evidence, such as that of a firewall which answers for the replicas.
+	// longestBlackout bounds the harm of a cut that passes for one.
 	longestBlackout = 30 * time.Second
 	// Evidence lasts until a dial into the silence has been given up and made again, since others may find the group sooner.
 	evidenceLasts = firstWord + 2*longestPause
@@ -37,11 +40,12 @@ func (c *carrier) reviewBlackout(now time.Time) {
 }
 
 // lacksMajority counts each member once. It goes by their own addresses, since a tunnel's closed port says nothing of a replica.
+// Even there a firewall may be answering, so a gateway that can ask others believes in no closed port.
 func (c *carrier) lacksMajority(now time.Time) bool {
 	closed, confessed := 0, map[int32]bool{}
 	for _, address := range c.members {
 		linked := slices.ContainsFunc(c.links, func(l *link) bool { return l.address == address && l.grade() != dead })
-		if f := c.failures[address]; f.err == errClosedPort && now.Sub(f.at).Abs() < 2*longestPause && !linked {
+		if f := c.failures[address]; c.alone && f.err == errClosedPort && now.Sub(f.at).Abs() < 2*longestPause && !linked {
 			closed++
 		}
 	}

@@ -76,10 +76,16 @@ func TestAWatchIsKeptOnlyOnEvidenceOfABlackout(t *testing.T) {
 		{replicas: "sss", others: "nny"},
 		{replicas: "sss", others: "n??"},
 		{replicas: "sss", others: "?"},
+		{replicas: "sss", others: "n?"},
+		{replicas: "sss", others: "nnn?"},
+		{replicas: "kkk", others: "y"},
+		{replicas: "kkk", others: "?"},
 		{replicas: "kkk", kept: true},
 		{replicas: "kts", kept: true},
 		{replicas: "tts", kept: true},
-		{replicas: "sss", others: "n?", kept: true},
+		{replicas: "tts", others: "?", kept: true},
+		{replicas: "sss", others: "nn", kept: true},
+		{replicas: "kkk", others: "n", kept: true},
 	} {
 		story(t, 3, func(r *rig) {
 			if r.addOthers(c.others); !c.tunnels {

@@ -48,10 +48,12 @@ type carrier struct {
 	calm time.Duration
 	// evidence is for how much longer a blackout is believed in, and path the round trip of the last link in use.
 	evidence, path time.Duration
+	// alone is set if clients are told of no other gateway.
+	alone bool
 }
 
 func newCarrier(w world, m *marks, config Config) *carrier {
-	return &carrier{world: w, marks: m, log: config.Log, chooser: chooser{endpoints: config.Endpoints, failures: map[string]failure{}}}
+	return &carrier{world: w, marks: m, log: config.Log, alone: len(config.Gateways) < 2, chooser: chooser{endpoints: config.Endpoints, failures: map[string]failure{}}}
 }
 
 func (c *carrier) handle(e event, now time.Time) {

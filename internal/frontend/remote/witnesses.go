@@ -23,19 +23,14 @@ type witnesses struct {
 	answers []atomic.Int32
 }
 
-// areOut reports whether most gateways cannot serve, this one and another among them, and none is known to.
+// areOut reports whether there are some, and each says that it cannot serve. One that is silent may be serving beyond a cut.
 func (w *witnesses) areOut() bool {
-	out := 1
 	for i := range w.answers {
-		switch health.HealthCheckResponse_ServingStatus(w.answers[i].Load()) {
-		case health.HealthCheckResponse_SERVING:
+		if w.answers[i].Load() != int32(health.HealthCheckResponse_NOT_SERVING) {
 			return false
-		case health.HealthCheckResponse_NOT_SERVING:
-			out++
-		default:
 		}
 	}
-	return out > 1 && 2*out > 1+len(w.answers)
+	return len(w.answers) > 0
 }
 
 // consult begins or ends the asking.
