@@ -49,8 +49,7 @@ type fleet struct {
 	dismiss context.CancelFunc
 
 	// census is nil until the window is known. The members run from before then, to keep their leases.
-	census     atomic.Pointer[census]
-	leasesLost atomic.Int64
+	census atomic.Pointer[census]
 	// dispatching ends when every dispatch is written, or the members are dismissed.
 	dispatching sync.WaitGroup
 	life        context.Context
@@ -174,8 +173,13 @@ func (f *fleet) settle(ctx context.Context) (Report, error) {
 
 	report, err := f.report()
 	report.Offered = float64(len(f.members)) * (1/renewEvery.Seconds() + 2/choreEvery.Seconds())
-	report.Connections, report.LeasesLost = len(f.members), f.leasesLost.Load()
-	report.Fleet = f.census.Load().report(f.first, len(f.members), f.Controllers)
+	report.Connections, report.Fleet = len(f.members), f.census.Load().report(f.first, len(f.members), f.Controllers)
+	for _, c := range f.members {
+		for _, g := range c.lost {
+			report.LeasesLost++
+			report.Fleet.noteLosses(Loss{g.renewed.Sub(f.tally.start).Seconds(), g.told.Sub(f.tally.start).Seconds()})
+		}
+	}
 	if unchecked != nil {
 		report.Unchecked = unchecked.Error()
 	} else if err == nil {

@@ -49,7 +49,11 @@ type controller struct {
 	left    time.Time
 	back    bool
 	failure error
+	lost    []gap
 }
+
+// A gap runs from the last renewal of a lease until its controller was told that it had ended.
+type gap struct{ renewed, told time.Time }
 
 func newController(f *fleet, place int) *controller {
 	c := &controller{fleet: f, place: place, number: f.first + place, joined: make(chan struct{}), renewalDue: time.Now().Add(rand.N(renewEvery))}
@@ -116,7 +120,11 @@ func (d departure) Unwrap() error { return d.error }
 // attend is one session, from the dial to the error that ends it.
 func (c *controller) attend(life context.Context, endpoint string) error {
 	conn := &connection{Conn: rawgrpc.New(endpoint, c.secure)}
-	conn.Connect, conn.Queued = c.fleet.connect, c.fleet.shookHands
+	var waited time.Duration
+	if c.secure != nil {
+		waited = rawgrpc.AwaitRoom()
+	}
+	conn.Connect, conn.Queued = c.fleet.connect, func(queued time.Duration) { c.fleet.shookHands(waited + queued) }
 	defer conn.Close()
 	dialling, cancel := context.WithTimeout(life, connectPatience)
 	err := conn.Await(dialling)
@@ -201,9 +209,9 @@ func (c *controller) extend(ctx context.Context, link *etcdDriver) (held bool, _
 	if early := time.Until(c.safeUntil); early > 0 && f.ledger.era(got.stamp) == 0 {
 		return false, wrong("lease %x ended %v early", id, early)
 	}
-	f.leasesLost.Add(1)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.lost = append(c.lost, gap{c.safeUntil.Add(-f.leaseTTL()), time.Now()})
 	c.safeUntil = time.Time{}
 	return false, nil
 }

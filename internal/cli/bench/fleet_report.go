@@ -39,6 +39,28 @@ type Fleet struct {
 	Departures     map[string]int64 `json:"departures"`
 	// Handshakes is how long each waited for the load's own processors. The time to come back includes it.
 	Handshakes Waits `json:"handshake_lateness"`
+	// Losses has the first few leases that were lost.
+	Losses []Loss `json:"losses,omitempty"`
+}
+
+// A Loss says when a lease was last renewed, and when it was found gone, in seconds from the start of the window.
+type Loss struct {
+	Renewed float64 `json:"renewed"`
+	Gone    float64 `json:"gone"`
+}
+
+func (f *Fleet) noteLosses(losses ...Loss) {
+	const listed = 10
+	f.Losses = append(f.Losses, losses[:min(len(losses), max(listed-len(f.Losses), 0))]...)
+}
+
+// DescribeLosses lists them.
+func (f *Fleet) DescribeLosses() string {
+	var words []string
+	for _, loss := range f.Losses {
+		words = append(words, fmt.Sprintf("renewed at %.1f s and gone at %.1f", loss.Renewed, loss.Gone))
+	}
+	return strings.Join(words, "; ")
 }
 
 // Dispatch is one change of the signal. Its times run from when it fell due.
@@ -100,6 +122,7 @@ func (f *Fleet) add(part *Fleet) {
 	}
 	f.LastBack = max(f.LastBack, part.LastBack)
 	f.Handshakes.merge(part.Handshakes)
+	f.noteLosses(part.Losses...)
 	f.FailedAttempts += part.FailedAttempts
 	for endpoint, count := range part.Left {
 		f.Left[endpoint] += count
@@ -166,6 +189,9 @@ func (f *Fleet) printFigures(line func(name, format string, arguments ...any)) {
 		line("the last was back", "at %.1f s", float64(f.LastBack)/1000)
 	}
 	line("reconnects", "%s", f.DescribeReconnects())
+	if f.Losses != nil {
+		line("some lost leases", "%s", f.DescribeLosses())
+	}
 	if late := f.Handshakes; late.Answered > 0 {
 		line("handshakes ran late", "p50 %v ms, p99 %v ms, max %v ms", late.P50, late.P99, late.Max)
 	}

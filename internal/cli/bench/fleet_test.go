@@ -146,6 +146,9 @@ func TestAFleetLeavesReplicasThatAnswerNoRenewal(t *testing.T) {
 		if r.LeasesLost != 60 || r.Operations["renew"].Failed < 3*60 || r.Operations["renew"].P99 != forever {
 			t.Errorf("%d leases lost; renewals %+v", r.LeasesLost, r.Operations["renew"])
 		}
+		if len(f.Losses) != 10 || slices.ContainsFunc(f.Losses, func(l Loss) bool { return l.Renewed < -1 || l.Renewed > 10 || l.Gone < 41 }) {
+			t.Error(f.DescribeLosses())
+		}
 	})
 }
 

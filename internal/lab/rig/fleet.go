@@ -55,6 +55,9 @@ func (r result) printFleet(line printer) {
 	if late := f.Handshakes; late.Answered > 0 {
 		line("", "%d handshakes, which waited for the generator p50 %s p99 %s max %s ms", late.Answered, millis(late.P50), millis(late.P99), millis(late.Max))
 	}
+	if f.Losses != nil {
+		line("lost", "%s", f.DescribeLosses())
+	}
 	if fault := r.Fault; fault != nil {
 		line("fleet", "all back %s s after the fault began, and %s after it ended; all had a dispatch %s s after it ended",
 			tenths(allBack(f, fault.Began)), tenths(fault.AllBack), tenths(fault.AllHear))

@@ -12,6 +12,20 @@ import (
 // of handshakes would fill the scheduler's queue, and hold up the calls of clients who have lost nothing.
 var turns = make(chan struct{}, runtime.GOMAXPROCS(0))
 
+// door lets one newcomer at a time wait for a turn.
+var door = make(chan struct{}, 1)
+
+// AwaitRoom waits behind the handshakes that have begun, and returns how long that took. A wave that calls it before it
+// dials does not take all its first steps before any second one, which would have the server time them all out.
+func AwaitRoom() time.Duration {
+	began := time.Now()
+	door <- struct{}{}
+	turns <- struct{}{}
+	<-turns
+	<-door
+	return time.Since(began)
+}
+
 // shaking is a socket whose handshake gives up its turn while it waits for the server.
 type shaking struct {
 	net.Conn
