@@ -2,6 +2,8 @@
 
 2027-01-10
 
+*Since then.* [The evidence is stricter](two-kinds-of-cut-passed-for-a-blackout.md).
+
 **How it showed.** The gateway's author listed both. Watches heard nothing for 30 s while the group went on. And when all nine replicas rebooted, 3,488 of 6,000 controllers connected again.
 
 **Cause.** A gateway could not tell the two cases apart, so it guessed: a blackout for watches, and a cut for renewals, which failed after 3.5 s and took their streams with them.
