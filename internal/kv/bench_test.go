@@ -202,6 +202,15 @@ func BenchmarkMachine(b *testing.B) {
 			})
 		}
 	}
+	for name, behind := range map[string]int64{"first-ten": 0, "first-ten-25000-writes-ago": 25_000} {
+		b.Run(name, func(b *testing.B) {
+			request := encoded(&pb.RangeRequest{Key: text("grid/"), RangeEnd: text(noEnd), Limit: 10, Revision: max(int64(r.Index())-behind, oldest)})
+			for b.Loop() {
+				r.spentReading = expense{}
+				r.Read(request)
+			}
+		})
+	}
 	b.Run("tick", func(b *testing.B) {
 		for b.Loop() {
 			r.Tick(time.Nanosecond)

@@ -43,7 +43,7 @@
 //	endingKeeper     endings.go              the one revision of a lease whose keys take many entries to delete
 //	auditor          audit*.go               who changed the keys of some prefixes, and when
 //	leaseKeeper      lease.go                granting and renewing leases
-//	recordKeeper     records.go, queued.go   keys: changing one, committing and rolling back
+//	recordKeeper     records.go, queued.go   keys: changing one, committing and rolling back; count.go counts them
 //	operations       write.go, range.go      put, add, delete and range; conditional.go has etcd's transactions
 //	eventReader      events.go               reading on from a past revision
 //	sessionKeeper    session.go, evict.go    applying a retried write once

@@ -18,6 +18,7 @@ func TestLongCallsReportProgress(t *testing.T) {
 	r, reports := newRig(t, Limits{}), 0
 	r.must(grant(1, 60))
 	r.fill(10_000, onLease(1, 10))
+	r = r.uncounted()
 	r.Progress = func() { reports++ }
 	count := &pb.RangeRequest{Key: text(noEnd), RangeEnd: text(noEnd), CountOnly: true}
 	for i, call := range []func(){

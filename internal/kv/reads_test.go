@@ -25,6 +25,7 @@ func (r rig) readAll(list ...any) (shown []string) {
 func TestReadThatWouldTimeOutIsStoppedForGood(t *testing.T) {
 	r := newRig(t, Limits{})
 	r.fill(50_000, sized("k", 0))
+	r = r.uncounted()
 	count := &pb.RangeRequest{Key: text("k"), RangeEnd: text("l"), CountOnly: true}
 	long := txn(slices.Repeat([]any{count}, 100)...)
 	r.must(long)
@@ -50,6 +51,7 @@ func TestFloodOfReadsHoldsASlowMachineBriefly(t *testing.T) {
 func TestSlowReadSpendsTheTicksShare(t *testing.T) {
 	r := newRig(t, Limits{})
 	r.fill(5000, sized("k", 0))
+	r = r.uncounted()
 	count := &pb.RangeRequest{Key: text("k"), RangeEnd: text("l"), CountOnly: true}
 	r.slowly(time.Millisecond)
 	r.readAll(count)

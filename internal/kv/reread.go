@@ -11,7 +11,8 @@ import (
 // leaves only when two runs in a row agree. The later run finds all in the processor's cache, and no client is charged for it.
 const maxRereads = 3
 
-// counts spares the second run of a read the keys that the first only counted, which may be millions for a short page.
+// counts spares the second run of a read the keys that the first only counted, which may be millions for a short page whose count
+// the index does not know.
 // If anything changed under the first, or the two disagree, the keys are counted again.
 type counts struct {
 	known, doubted bool
@@ -20,8 +21,8 @@ type counts struct {
 }
 
 // guardCount runs the scan of a range. It watches one that a second run may cut short.
-func (tx *transaction) guardCount(s *selection, scan func()) {
-	if !tx.reading || tx.counts.known || s.SkipCount || !s.CountOnly && s.Limit <= 0 {
+func (tx *transaction) guardCount(s *selection, counted bool, scan func()) {
+	if !tx.reading || tx.counts.known || counted || !s.CountOnly && s.Limit <= 0 {
 		scan()
 	} else if !tx.store.Watch(scan) || s.count != -s.negated {
 		tx.counts.doubted = true

@@ -22,6 +22,7 @@ func TestAFlipBetweenAChunksProofAndTheReplysChecksumChangesNoAnswer(t *testing.
 		r := newRig(t, Limits{})
 		r.must(put("k", "open"))
 		r.fill(70_000, sized("k", 50))
+		r = r.uncounted()
 		want := r.Read(encoded(request))
 		r.Tick(0)
 		value, flipped := r.Machine.keys.current(text("k")).Value, false
@@ -41,6 +42,7 @@ func TestAFlipBetweenAChunksProofAndTheReplysChecksumChangesNoAnswer(t *testing.
 func TestAFlipBetweenAChunksProofAndItsCountChangesNoAnswer(t *testing.T) {
 	r := newRigWithChunks(t, Limits{}, 4096)
 	r.fill(70_000, sized("k", 1))
+	r = r.uncounted()
 	request := encoded(&pb.RangeRequest{Key: text("k"), RangeEnd: text("l"), Limit: 1})
 	want := r.Read(request)
 	var keys [][]byte

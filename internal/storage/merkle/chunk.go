@@ -88,11 +88,26 @@ func parseChunk(data []byte) (chunk, bool) {
 // because a bit that flips while the chunk is being changed is hashed too.
 func WellFormed(data []byte) bool {
 	c, ok := parseChunk(data)
-	for rest := c.records(); ok && len(rest) > 0; {
-		_, _, end := bounds(rest)
-		rest, ok = rest[end:], end > 0
+	_, whole := parseRecords(c.records())
+	return ok && whole
+}
+
+// parseRecords counts records, and reports whether they can be parsed to their end.
+func parseRecords(data []byte) (records int, whole bool) {
+	for ; len(data) > 0; records++ {
+		_, _, end := bounds(data)
+		if end == 0 {
+			return records, false
+		}
+		data = data[end:]
 	}
-	return ok
+	return records, true
+}
+
+func countRecords(data []byte) int {
+	records, whole := parseRecords(data)
+	check(whole, "a record is malformed")
+	return records
 }
 
 // EachKey visits the keys of a chunk, as far as it can be parsed.
@@ -166,14 +181,7 @@ func (c *chunk) skipBelow(key []byte) int {
 	return at
 }
 
-func (c *chunk) count() (records int) {
-	for rest := c.records(); len(rest) > 0; records++ {
-		_, _, end := bounds(rest)
-		check(end > 0, "a record is malformed")
-		rest = rest[end:]
-	}
-	return records
-}
+func (c *chunk) count() int { return countRecords(c.records()) }
 
 func (c *chunk) lastKey() (key []byte) {
 	for rest := c.records(); len(rest) > 0; {

@@ -24,21 +24,24 @@ type page struct {
 	keys     []byte
 	shared   int    // the length of a prefix that all the keys have
 	children []page // unless it is a leaf: one for each entry, which has its first key
+
+	tallies []tally // one for each entry
+	seal    tally
 }
 
 type entry struct {
 	head uint64 // the key's first bytes after the shared prefix; they settle most comparisons
 	at   uint32 // of the key's length in keys
-	slot uint32
+	slot uint32 // in an inner page it is only for the weight: see tally.go
 }
 
 // newIndex has an entry for the empty key, which is never removed.
 func newIndex() index {
 	var p page
-	p.insert(0, nil, 0)
+	p.insert(0, nil, 0, uncounted)
 	for range indexHeight {
 		p = page{children: []page{p}}
-		p.insert(0, nil, 0)
+		p.insert(0, nil, 0, uncounted)
 	}
 	return index{p}
 }
@@ -89,7 +92,10 @@ func (x *index) around(key []byte) (p *page, i int, next []byte) {
 
 func (x *index) insert(key []byte, slot uint32) {
 	if len(key) == 0 {
+		path := x.pathTo(key, x.find(key))
+		path.add(blankTally - path.tally())
 		x.leaf(key).entries[0].slot = slot
+		path.add(uncounted - path.tally())
 		return
 	}
 	x.root.insertUnder(indexHeight, key, slot)
@@ -100,38 +106,44 @@ func (x *index) remove(key []byte) { x.root.removeUnder(indexHeight, key) }
 func (p *page) insertUnder(height int, key []byte, slot uint32) {
 	i := p.search(key)
 	if height == 0 {
-		p.insert(i+1, key, slot)
+		p.insert(i+1, key, slot, uncounted)
 		return
 	}
 	child := &p.children[i]
 	child.insertUnder(height-1, key, slot)
+	p.add(i, uncounted)
 	if count := len(child.entries); count >= pageEntries {
 		right := child.slice(count/2, count)
 		*child = child.slice(0, count/2)
 		p.children = slices.Insert(p.children, i+1, right)
-		p.insert(i+1, right.key(0), 0)
+		p.add(i, -right.total())
+		p.insert(i+1, right.key(0), right.entries[0].slot, right.total())
 	}
 }
 
-func (p *page) removeUnder(height int, key []byte) {
+// removeUnder returns the tally of the entry.
+func (p *page) removeUnder(height int, key []byte) (removed tally) {
 	i := p.search(key)
 	if height == 0 {
-		p.remove(i)
-		return
+		check(bytes.Equal(p.key(i), key), "the index lacks a chunk")
+		return p.remove(i)
 	}
 	child := &p.children[i]
-	child.removeUnder(height-1, key)
+	removed = child.removeUnder(height-1, key)
+	p.add(i, -removed)
 	switch count := len(child.entries); {
 	case count == 0 || i > 0 && len(p.children[i-1].entries)+count <= pageEntries/2:
 		if count > 0 {
 			p.children[i-1].extend(child, 0, count)
 		}
 		p.children = slices.Delete(p.children, i, i+1)
-		p.remove(i)
+		if moved := p.remove(i); count > 0 {
+			p.add(i-1, moved)
+		}
 	case bytes.Equal(p.key(i), key):
-		p.remove(i)
-		p.insert(i, child.key(0), 0)
+		p.insert(i, child.key(0), child.entries[0].slot, p.remove(i))
 	}
+	return removed
 }
 
 const lengthSize = 4
@@ -182,12 +194,14 @@ func (p *page) search(key []byte) int {
 	return low - 1
 }
 
-func (p *page) insert(i int, key []byte, slot uint32) {
+func (p *page) insert(i int, key []byte, slot uint32, t tally) {
 	shared := len(key)
 	if len(p.entries) > 0 {
 		shared = CommonPrefix(key, p.prefix())
 	}
 	p.entries = slices.Insert(p.entries, i, entry{head(key[shared:]), uint32(len(p.keys)), slot})
+	p.tallies = slices.Insert(p.tallies, i, blankTally)
+	p.add(i, t-blankTally)
 	p.keys = append(binary.LittleEndian.AppendUint32(p.keys, uint32(len(key))), key...)
 	if shared != p.shared {
 		p.shared = shared
@@ -197,18 +211,23 @@ func (p *page) insert(i int, key []byte, slot uint32) {
 	}
 }
 
-// remove leaves the key's bytes behind, until a quarter of the page's are unused.
-func (p *page) remove(i int) {
-	p.entries = slices.Delete(p.entries, i, i+1)
+// remove returns the entry's tally. It leaves the key's bytes behind, until a quarter of the page's are unused.
+func (p *page) remove(i int) (removed tally) {
+	p.total()
+	removed = p.tallies[i]
+	p.add(i, blankTally-removed)
+	p.entries, p.tallies = slices.Delete(p.entries, i, i+1), slices.Delete(p.tallies, i, i+1)
 	if count := len(p.entries); p.keyBytes(0, count) < len(p.keys)/4*3 {
-		packed := (&page{entries: p.entries, keys: p.keys}).slice(0, count)
+		packed := (&page{entries: p.entries, keys: p.keys, tallies: p.tallies, seal: p.seal}).slice(0, count)
 		p.entries, p.keys, p.shared = packed.entries, packed.keys, packed.shared
 	}
+	return removed
 }
 
 func (p *page) extend(other *page, from, to int) {
+	other.total()
 	for i := from; i < to; i++ {
-		p.insert(len(p.entries), other.key(i), other.entries[i].slot)
+		p.insert(len(p.entries), other.key(i), other.entries[i].slot, other.tallies[i])
 	}
 	if other.children != nil {
 		p.children = append(p.children, other.children[from:to]...)
@@ -218,6 +237,7 @@ func (p *page) extend(other *page, from, to int) {
 func (p *page) slice(from, to int) page {
 	part := page{
 		entries: make([]entry, 0, to-from),
+		tallies: make([]tally, 0, to-from),
 		keys:    make([]byte, 0, p.keyBytes(from, to)),
 	}
 	part.extend(p, from, to)

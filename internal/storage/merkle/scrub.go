@@ -70,7 +70,7 @@ func (s *Store) scrubPage(key []byte, budget int) (size int, next []byte) {
 		check(p.search(key) == i, "the index lacks a chunk")
 	}
 	// Even a damaged index sends a higher key no further left, so all the keys in between lead to this page too.
-	check(s.index.leaf(key) == p, "the index lacks a chunk")
+	check(s.index.pathTo(key, p.entries[i-1].slot).verified()[indexHeight].page == p, "the index lacks a chunk")
 	return size, next
 }
 
@@ -84,11 +84,12 @@ func (s *Store) scrubChunk(p *page, i int, key, next []byte) int {
 	s.intact(slot)
 	coming.fetchSome()
 	c := s.peek(slot)
-	check(WellFormed(c.data), "a record is malformed")
+	records := c.count()
 	coming.fetchSome()
 	check(bytes.Equal(c.low, p.key(i)) && c.covers(key), "the index lacks a chunk")
 	// Replicas that continued with a wrong range would make only checkpoints that nobody can load.
 	check(bytes.Equal(c.high, next) || !s.mapIsRead(), "a chunk does not end where the next starts")
+	s.scrubTally(&c, p.tallies[i], records)
 	if b := s.blocks[slot]; s.arena.outlying(b) && !s.shared(slot, b) {
 		s.move(slot, c.data)
 	}

@@ -85,6 +85,9 @@ func (w *world) compare(t *testing.T, s *Store, from, to []byte) {
 			want = append(want, key)
 		}
 	}
+	if count, known := s.Count(from, to); known && count != int64(len(want)) {
+		t.Fatalf("Count(%q, %q) = %d, want %d", from, to, count, len(want))
+	}
 	if slices.Sort(want); s.Err() == nil && !slices.Equal(got, want) {
 		t.Fatalf("Scan(%q, %q) gave %d keys, want %d", from, to, len(got), len(want))
 	}

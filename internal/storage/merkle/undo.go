@@ -137,6 +137,7 @@ func (s *Store) Undo() {
 	for _, slot := range slots {
 		if s.blocks[slot].size > 0 {
 			s.link(s.peek(slot).low, slot)
+			s.recount(s.peek(slot))
 			s.taken.set(slot)
 		}
 	}
@@ -148,9 +149,9 @@ func (s *Store) takeBack(step undoStep) {
 		now, start := s.bytesOf(e.slot), len(rest)-int(e.removed)
 		s.scratch[0] = append(append(append(s.scratch[0][:0], now[:e.at]...), rest[start:]...), now[e.at+e.inserted:]...)
 		if rest = rest[:start]; len(s.scratch[0]) > 0 {
-			s.write(e.slot, s.scratch[0])
+			s.replace(e.slot, s.scratch[0])
 		} else {
-			s.write(e.slot, nil)
+			s.replace(e.slot, nil)
 		}
 	}
 }

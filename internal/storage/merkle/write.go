@@ -27,6 +27,9 @@ func (s *Store) Put(key, value []byte) {
 	pair := s.scratch[1]
 	s.Charge(int64(len(pair) / writtenBytesPerWork))
 	if growth := len(pair) - old.size; growth <= 0 || s.weigh(len(c.data)+growth, count) <= s.chunkSize {
+		if old.size == 0 {
+			s.addRecords(c, 1)
+		}
 		s.splice(c, at, at+old.size, pair)
 		return
 	}
@@ -47,6 +50,7 @@ func (s *Store) Delete(key []byte) (found bool) {
 	if !old.is(key) {
 		return false
 	}
+	s.addRecords(c, -1)
 	s.splice(c, at, at+old.size, nil)
 	return true
 }
@@ -68,6 +72,7 @@ func (s *Store) DeleteRange(from, to []byte) {
 		}
 		from = append(from[:0], c.high...)
 		if start < end {
+			s.addRecords(c, -countRecords(c.data[start:end]))
 			s.splice(c, start, end, nil)
 		}
 		if len(from) == 0 {
@@ -132,6 +137,7 @@ func (s *Store) split(slot uint32, data []byte, appended bool) {
 	right := append(appendHeader(left[len(left):], c.lost, between, c.high), data[at:]...)
 	s.scratch[1] = nil // in use, should a half split again
 	s.split(slot, left, false)
+	s.checkPlace(between)
 	s.split(s.claim(between), right, false)
 	s.scratch[1] = slices.Grow(left[:0], len(left)+len(right))
 }
@@ -172,7 +178,7 @@ func (s *Store) merge(slot uint32) uint32 {
 	data := appendHeader(s.scratch[0][:0], false, left.low, right.high)
 	s.scratch[0] = append(append(data, left.records()...), right.records()...)
 	s.unlink(right.low)
-	s.write(right.slot, nil)
+	s.replace(right.slot, nil)
 	s.taken.clear(right.slot)
 	s.write(left.slot, s.scratch[0])
 	return left.slot
@@ -222,8 +228,14 @@ func (s *Store) claim(low []byte) uint32 {
 	return slot
 }
 
-// write replaces the bytes in a slot. Nil empties it.
+// write replaces the chunk in a slot that is in the index.
 func (s *Store) write(slot uint32, data []byte) {
+	s.replace(slot, data)
+	s.recount(s.peek(slot))
+}
+
+// replace replaces the bytes in a slot. Nil empties it.
+func (s *Store) replace(slot uint32, data []byte) {
 	s.undo.note(slot, 0, s.bytesOf(slot), len(data))
 	s.changed.outdate(slot)
 	var hash checksum.Hash

@@ -1,0 +1,44 @@
+package kv
+
+import (
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
+)
+
+// count returns how many keys a range has without visiting them, if it can.
+//
+// Only a read may, since replicas differ in when they can, and a write's charges decide its outcome. Nor can it while
+// the store has keys that no request sees.
+func (k *recordKeeper) count(r *pb.RangeRequest) (keys int64, known bool) {
+	if !k.reading || k.meta.sweeping || len(r.RangeEnd) == 0 {
+		return 0, false
+	}
+	s := records.between(r.Key, r.RangeEnd)
+	if keys, known = k.store.Count(s.from, s.to); !known || r.Revision <= 0 || r.Revision == k.meta.index {
+		return keys, known
+	}
+	growth, known := k.history.growthSince(r.Revision, r.Key, r.RangeEnd, keys)
+	return keys - growth, known
+}
+
+// growthSince returns how many more keys a range has than it had at a revision. It gives up unless history has
+// each revision since, or if reading those takes more than some work.
+func (k *historyKeeper) growthSince(revision int64, first, end []byte, work int64) (growth int64, known bool) {
+	if revision > k.meta.index || revision < k.meta.compacted || k.meta.index-revision > work/2 {
+		return 0, false
+	}
+	work, known = work+k.work(), true
+	k.eachItemFrom(Moment{Revision: revision + 1}, func(n historyItem) bool {
+		known, revision = n.at.Revision <= revision+1 && k.work() <= work && k.withinLimit(), n.at.Revision
+		if InRange(n.key, first, end) {
+			if n.size > 0 {
+				growth++
+			}
+			if before := DecodeRecord(n.before); before.Live() {
+				growth--
+			}
+		}
+		return known
+	})
+	return growth, known && revision == k.meta.index
+}
