@@ -79,7 +79,7 @@ func (k *keeper) holds() bool {
 		k.held = false
 		k.repeat()
 		return true
-	case !k.held && k.caller.Err() == nil:
+	case !k.held && k.caller.Ended() == nil:
 		k.held = k.service.broker.Retry(k.serving, k.first.came, func() {
 			k.released.Store(true)
 			k.waker.Wake()
