@@ -11,12 +11,14 @@ import (
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 )
 
 // Admit refuses a gRPC call in an overload, by its method alone. Calls that show or
 // end something go on being served.
 func (s *Service) Admit(caller *access.Caller, method string, arrived time.Time) error {
-	renewal := method == pb.Lease_LeaseKeepAlive_FullMethodName
+	_, holds := s.backend.(backend.Remote) // A gateway tries a refused renewal again, which spares its client a new connection.
+	renewal := method == pb.Lease_LeaseKeepAlive_FullMethodName && !holds
 	if renewal || strings.HasPrefix(method, "/etcdserverpb.KV/") || method == pb.Lease_LeaseGrant_FullMethodName {
 		return refusal(caller.Precheck(s.backend, renewal, arrived))
 	}

@@ -76,3 +76,37 @@ func TestAGatewayThatServesHoldsNoRenewalForLong(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// crowdedGateway has no room for its first few requests, as when it lets go of all that a blackout has held.
+type crowdedGateway struct {
+	*darkGateway
+	refusals atomic.Int32
+}
+
+func (g *crowdedGateway) Precheck(backend.Request) error {
+	if g.refusals.Add(-1) >= 0 {
+		return backend.ErrRefused
+	}
+	return nil
+}
+
+func (g *crowdedGateway) Submit(request backend.Request, done func(backend.Reply, error)) {
+	if err := g.Precheck(request); err != nil {
+		done(backend.Reply{}, err)
+	} else {
+		g.darkGateway.Submit(request, done)
+	}
+}
+
+func TestACrowdedGatewayHoldsTheFirstRenewalOfAStream(t *testing.T) {
+	t.Parallel()
+	g := &crowdedGateway{darkGateway: &darkGateway{meddler: meddler{Backend: newBackend(t)}}}
+	ctx, client := stockClient(t, g)
+	lease := int64(must(client.Grant(ctx, 600)).ID)
+	g.refusals.Store(2)
+	renewals := must(pb.NewLeaseClient(client.ActiveConnection()).LeaseKeepAlive(ctx))
+	renewals.Send(&pb.LeaseKeepAliveRequest{ID: lease})
+	if r, err := renewals.Recv(); err != nil || r.TTL != 600 {
+		t.Errorf("%v, %v", r, err)
+	}
+}
