@@ -8,6 +8,7 @@ import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/kv/backup"
+	"github.com/keelhaul/keelhaul/internal/mirror"
 )
 
 // advise adds what to do next to an error.
@@ -56,6 +57,7 @@ func adviceFor(err error) string {
 	}{
 		{context.Canceled, ""},
 		{backup.ErrDamaged, "Nothing was changed. Use another copy, or an earlier backup."},
+		{mirror.ErrDamaged, `Nothing was changed. Use another copy of the files, or an earlier time with --at; "keelhaul mirror check" lists the times.`},
 		{client.ErrUnavailable, `Nothing was changed. Check --endpoints and the TLS flags, and look at the group with "keelhaul status"; "keelhaul up" starts a local one.`},
 		{client.ErrCertificate, "Nothing was changed. Check --cacert, --cert and --key, the endpoints' host names, and this machine's clock."},
 		{client.ErrOtherGroup, "Nothing was changed. Give the endpoints of one group, and check --group or $KEELHAUL_GROUP. If it has been rebuilt, run the command again."},

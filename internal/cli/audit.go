@@ -12,11 +12,13 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/kv/backup"
 )
 
 func auditCommand() *cobra.Command {
 	var since, until string
 	var prefix bool
+	var from source
 	command := connected(&cobra.Command{
 		Use:   "audit KEY",
 		Short: "Show who changed a key, and when",
@@ -35,19 +37,26 @@ of the time asked for from which changes may be missing. Times are in the local 
 		if request.SinceMillis, request.UntilMillis, err = parseWindow(since, until, time.Now()); err != nil {
 			return err
 		}
-		return r.printTrail(request)
+		if from.path != "" {
+			return from.printTrail(r, request)
+		} else if from.at != "" || len(from.identityFiles) > 0 {
+			return errors.New("--at and --identity need --from")
+		}
+		return r.printTrail(request, r.Ask)
 	})
 	command.Flags().BoolVar(&prefix, "prefix", false, "all keys that begin with KEY")
 	command.Flags().StringVar(&since, "since", "", "from this `time`: 03:00 (the last), 2027-01-08, \"2027-01-08 03:00\", RFC 3339, or 90m (ago)")
 	command.Flags().StringVar(&until, "until", "", "before this `time`; a time of day is the first after --since")
+	command.Flags().StringVar(&from.path, "from", "", "read the trail from the `directory` of a mirror, and not from a group")
+	from.addFlags(command)
 	command.AddCommand(auditEnableCommand(), auditDisableCommand(), auditListCommand())
 	return command
 }
 
-func (r *run) printTrail(request *pb.AuditRequest) error {
+func (r *run) printTrail(request *pb.AuditRequest, ask backup.Ask) error {
 	changed := false
 	for epoch := uint64(0); epoch == 0 || request.Cursor != 0; {
-		response, err := r.Ask(r.ctx, &pb.Request{Op: &pb.Request_Audit{Audit: request}})
+		response, err := ask(r.ctx, &pb.Request{Op: &pb.Request_Audit{Audit: request}})
 		if err != nil {
 			return err
 		}

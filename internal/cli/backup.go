@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"filippo.io/age"
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
@@ -28,7 +29,8 @@ func patient(command *cobra.Command) *cobra.Command {
 }
 
 func backupCommand() *cobra.Command {
-	return patient(connected(&cobra.Command{
+	var encryptTo []string
+	command := patient(connected(&cobra.Command{
 		Use:   "backup FILE",
 		Short: "Save every key and lease, while the group serves",
 		Long: `Save every key and lease as they were at one moment, the end of the backup. Each
@@ -38,9 +40,14 @@ a backup that fails leaves an earlier one alone. It needs the right to read ever
 FILE may be a link, a pipe, or - for standard output. What goes to the last two
 cannot be read back, so heed the exit status.`,
 		Example: `  keelhaul backup north.backup
-  keelhaul backup - | gzip > north.backup.gz`,
+  keelhaul backup - | gzip > north.backup.gz
+  keelhaul backup north.backup.age --encrypt-to north.pub`,
 		Args: cobra.ExactArgs(1),
 	}, func(r *run) error {
+		recipients, err := backup.Recipients(encryptTo)
+		if err != nil {
+			return fmt.Errorf("--encrypt-to: %w", err)
+		}
 		state, err := r.state()
 		if err != nil {
 			return err
@@ -51,7 +58,7 @@ cannot be read back, so heed the exit status.`,
 			ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
 		}
 		defer stop()
-		summary, err := r.save(ctx, r.args[0], r.withBar("reading", state.GetStatus().GetKeys(), backup.Of(r.Group(), backup.Take(ctx, r.Ask))))
+		summary, err := r.save(ctx, r.args[0], r.withBar("reading", state.GetStatus().GetKeys(), backup.Of(r.Group(), backup.Take(ctx, r.Ask))), recipients)
 		if errors.Is(err, client.ErrCompacted) {
 			return errors.New(`the backup fell behind the group's history, or a new epoch began; try again, over a faster link or with a larger "history"`)
 		}
@@ -63,17 +70,25 @@ cannot be read back, so heed the exit status.`,
 		}
 		return r.print(summaryOf(summary), "saved %v", summaryOf(summary))
 	}))
+	addEncryptFlag(command, &encryptTo)
+	return command
+}
+
+// addEncryptFlag offers files that can be kept where others may read them. It is off because files whose private key is lost
+// are lost too. Turn it on when they leave the site. See journal/storage/a-mirror-is-a-chain-of-pieces.md.
+func addEncryptFlag(command *cobra.Command, recipients *[]string) {
+	command.Flags().StringArrayVar(recipients, "encrypt-to", nil, "encrypt to this public `key` of age, or to those in this file; may be repeated")
 }
 
 // save writes a backup to a file, a pipe or standard output.
-func (r *run) save(ctx context.Context, path string, pages backup.Pages) (*pb.Summary, error) {
+func (r *run) save(ctx context.Context, path string, pages backup.Pages, recipients []age.Recipient) (*pb.Summary, error) {
 	var write func() (*pb.Summary, error)
 	if backup.IsStandardOutput(path) {
 		// The report must not become part of the backup, not even after 2>&1.
 		if r.command.SetOut(r.command.ErrOrStderr()); backup.IsStandardOutput("/dev/stderr") {
 			r.command.SetOut(io.Discard)
 		}
-		write = func() (*pb.Summary, error) { return stream(os.Stdout, pages) }
+		write = func() (*pb.Summary, error) { return stream(os.Stdout, pages, recipients) }
 	} else if info, err := os.Stat(path); err == nil && info.Mode()&os.ModeNamedPipe != 0 {
 		write = func() (*pb.Summary, error) {
 			pipe, err := os.OpenFile(path, os.O_WRONLY, 0)
@@ -81,16 +96,16 @@ func (r *run) save(ctx context.Context, path string, pages backup.Pages) (*pb.Su
 				return nil, err
 			}
 			defer pipe.Close()
-			return stream(pipe, pages)
+			return stream(pipe, pages, recipients)
 		}
 	} else {
-		return backup.Save(path, pages)
+		return backup.Save(path, pages, recipients...)
 	}
 	return interruptibly(ctx, write)
 }
 
 // stream refuses a terminal, any other device and the end of a file, since no restore could read the backup from there.
-func stream(to *os.File, pages backup.Pages) (*pb.Summary, error) {
+func stream(to *os.File, pages backup.Pages, recipients []age.Recipient) (*pb.Summary, error) {
 	info, err := to.Stat()
 	if err != nil {
 		return nil, err
@@ -101,7 +116,7 @@ func stream(to *os.File, pages backup.Pages) (*pb.Summary, error) {
 	if info.Mode().IsRegular() && info.Size() > 0 {
 		return nil, errors.New("standard output is a file that is not empty; redirect it with >, not >>")
 	}
-	summary, err := backup.Write(to, pages)
+	summary, err := backup.Write(to, pages, recipients...)
 	if err == nil && info.Mode().IsRegular() {
 		err = to.Sync()
 	}

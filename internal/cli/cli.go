@@ -22,7 +22,7 @@ func Commands() []*cobra.Command {
 	return []*cobra.Command{
 		getCommand(), putCommand(), delCommand(), addCommand(), producerCommand(),
 		watchCommand(), leaseCommand(), lockCommand(), guardCommand(), epochsCommand(), auditCommand(), topCommand(),
-		backupCommand(), restoreCommand(), importCommand(),
+		backupCommand(), restoreCommand(), importCommand(), mirrorCommand(),
 	}
 }
 

@@ -95,7 +95,7 @@ func (f *importFlags) run(r *run) error {
 		}
 		return fromEtcd(err)
 	}
-	if err := r.restore(file, verified, allowed); err != nil {
+	if err := r.restore(backup.Read(fromStart(file)), verified, allowed); err != nil {
 		return err
 	}
 	if now, err := etcd.Count(r.ctx); err == nil && now.Index > summary.Index {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"strings"
 
@@ -19,9 +18,11 @@ func restoreCommand() *cobra.Command {
 	var allowed consent
 	var check bool
 	var part prefixRestore
+	var from source
+	var revoked revocations
 	command := patient(connected(&cobra.Command{
 		Use:   "restore FILE",
-		Short: "Replace all that a running group holds, or one prefix, with a backup",
+		Short: "Replace all that a running group holds, or one prefix, with a backup or a mirror",
 		Long: `Check a backup, and replace every key and lease in a running group with it. The
 group refuses other requests meanwhile, and then opens a new epoch, above its own
 and the backup's. Leases get their whole TTL again. The old keys stay until the
@@ -38,10 +39,14 @@ number, nothing is changed unless you give --not-counters.
 
 A group that has keys or leases takes another group's backup only with --from-group.
 One that names no group, as --check shows, needs --from-group unnamed.
-FILE may be compressed with gzip, and may be - for standard input.`,
+FILE may be compressed with gzip or encrypted with age, and may be - for standard input.
+
+FILE may also be the directory of a mirror, which is restored at its last cut, or at
+the last by --at. The group is also given the mirror's latest revocations.`,
 		Example: `  keelhaul restore north.backup --check
   keelhaul restore north.backup --replace
-  keelhaul restore north.backup --prefix setpoints/ --dry-run`,
+  keelhaul restore north.backup --prefix setpoints/ --dry-run
+  keelhaul restore /srv/north --at 10m --identity north.key --replace`,
 		Args: cobra.ExactArgs(1),
 	}, func(r *run) error {
 		if part.notCounters && part.prefix == "" {
@@ -50,52 +55,36 @@ FILE may be compressed with gzip, and may be - for standard input.`,
 		if part.dryRun && part.prefix == "" {
 			return errors.New("--dry-run needs --prefix; for a whole backup, --check says what it holds")
 		}
-		file, err := openOrStandardInput(r.args[0])
-		if err != nil {
+		if err := from.prepare(r.args[0]); err != nil {
 			return err
 		}
-		defer file.Close()
-		_, piped := file.Seek(0, io.SeekStart)
-		content, compressed, err := backup.Unpacked(file)
-		if err != nil {
-			return fmt.Errorf("%s: %w", r.args[0], err)
+		if revoked.only {
+			return revoked.giveAlone(r, &from)
 		}
-		if (piped != nil || compressed) && !check {
-			// It is read again, and from anywhere.
-			if file, err = scratchFile(); err != nil {
-				return err
-			}
-			defer file.Close()
-			content = io.TeeReader(content, file)
-		}
-		verified, err := backup.Verify(content)
+		defer from.close()
+		verified, err := from.verify(r, !check)
 		switch {
 		case err != nil:
-			return fmt.Errorf("%s: %w", r.args[0], err)
+			return err
 		case allowed.mismatch(verified.Summary) != nil:
 			return allowed.mismatch(verified.Summary)
 		case check:
 			return r.print(summaryOf(verified.Summary), "intact: %v", summaryOf(verified.Summary))
 		case part.prefix != "":
-			return part.run(r, file, verified, allowed)
+			return part.run(r, from.pages, verified, allowed)
 		}
-		return r.restore(file, verified, allowed)
+		return revoked.giveWith(r, &from, func() error { return r.takes(verified.Summary, allowed) }, func() error { return r.restore(from.pages, verified, allowed) })
 	}))
+	from.addFlags(command)
+	revoked.addFlags(command)
 	command.Flags().BoolVar(&check, "check", false, "only check the file, and say what it holds")
 	command.Flags().StringVar(&allowed.group, "from-group", "", "expect a backup of the group with this `id`, which --check prints, though it is another group")
 	command.Flags().StringVar(&part.prefix, "prefix", "", "restore only the keys that begin with this")
 	command.Flags().BoolVar(&part.dryRun, "dry-run", false, "with --prefix, list what would change, and change nothing")
 	command.Flags().BoolVar(&part.notCounters, "not-counters", false, "with --prefix, say that no producer adds to the numbers there, as with setpoints")
 	addReplaceFlag(command, &allowed.replace)
-	command.MarkFlagsMutuallyExclusive("check", "prefix")
+	command.MarkFlagsMutuallyExclusive("check", "prefix", "revocations-only")
 	return command
-}
-
-func openOrStandardInput(path string) (*os.File, error) {
-	if path == "-" {
-		return os.Stdin, nil
-	}
-	return os.Open(path)
 }
 
 // scratchFile makes a file in $TMPDIR that has no name, and so never outlives the command.
@@ -161,12 +150,12 @@ func (r *run) takes(summary *pb.Summary, allowed consent) error {
 	return nil
 }
 
-func (r *run) restore(file *os.File, verified *backup.Verified, allowed consent) error {
+func (r *run) restore(pages backup.Pages, verified *backup.Verified, allowed consent) error {
 	summary := verified.Summary
 	if err := r.takes(summary, allowed); err != nil {
 		return err
 	}
-	pages := r.withBar("restoring", summary.Keys, backup.Read(fromStart(file)))
+	pages = r.withBar("restoring", summary.Keys, pages)
 	restore := backup.Fill
 	if allowed.replace && allowed.stranger(summary, r.Group()) == nil {
 		restore = backup.Restore

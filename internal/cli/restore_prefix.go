@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 
@@ -38,7 +37,7 @@ type presentKey struct {
 	isNumber bool
 }
 
-func (p prefixRestore) run(r *run, file *os.File, verified *backup.Verified, allowed consent) error {
+func (p prefixRestore) run(r *run, pages backup.Pages, verified *backup.Verified, allowed consent) error {
 	present := map[string]presentKey{}
 	err := new(getOptions).each(r, client.Prefix(p.prefix), func(entry client.Entry, _ client.Stamp) error {
 		present[entry.Key] = presentKey{sha256.Sum256(entry.Value), len(entry.Value), entry.Lease, entry.Modified, isNumber(entry.Value)}
@@ -51,7 +50,7 @@ func (p prefixRestore) run(r *run, file *os.File, verified *backup.Verified, all
 		return fmt.Errorf("%w\nCheck the file and --endpoints. If you mean it, give --from-group %s", err, sourceOf(verified.Summary))
 	}
 	each := func(visit func(difference) error) error {
-		return p.compare(verified.Final(backup.Read(fromStart(file))), maps.Clone(present), visit)
+		return p.compare(verified.Final(pages), maps.Clone(present), visit)
 	}
 
 	counts, counters := map[string]int{actionCreate: 0, actionChange: 0, actionDelete: 0}, possibleCounters{}

@@ -37,11 +37,21 @@ func rowKey(prefix []byte, number int64) []byte {
 
 // each visits a trail's rows from a number on.
 func (a *auditor) each(t *pb.AuditTrail, from int64, visit func(auditRow) bool) {
-	a.scan(span{rowKey(t.Prefix, from), rowsOf(t.Prefix).to}, func(key, row []byte) bool {
-		in := Reader{Rest: row}
-		earliest, doubt, changed := in.Number(), in.Number(), in.Bytes()
-		return visit(auditRow{earliest, earliest + doubt, changed, in.Rest, lastNumber(key), rowCost(key, row)})
-	})
+	a.scan(span{rowKey(t.Prefix, from), rowsOf(t.Prefix).to}, func(key, row []byte) bool { return visit(auditRowOf(key, row)) })
+}
+
+func auditRowOf(key, row []byte) auditRow {
+	in := Reader{Rest: row}
+	earliest, doubt, changed := in.Number(), in.Number(), in.Bytes()
+	return auditRow{earliest, earliest + doubt, changed, in.Rest, lastNumber(key), rowCost(key, row)}
+}
+
+func (a *auditor) decode(row auditRow) *pb.AuditRecord {
+	found := &pb.AuditRecord{Key: a.keep(row.key)}
+	if found.UnmarshalVTUnsafe(a.keep(row.rest)) != nil {
+		return between(pb.AuditKind_AUDIT_KIND_LOST, row.earliest, row.latest)
+	}
+	return found
 }
 
 func (a *auditor) append(t *pb.AuditTrail, changed []byte, r *pb.AuditRecord) {
@@ -102,11 +112,7 @@ func (a *auditor) read(r *pb.AuditRequest) *pb.AuditResponse {
 		if !inTime(row.earliest, row.latest) || len(row.key) > 0 && !InRange(row.key, r.Key, r.RangeEnd) {
 			return a.withinLimit()
 		}
-		found := &pb.AuditRecord{Key: a.keep(row.key)}
-		if found.UnmarshalVTUnsafe(a.keep(row.rest)) != nil {
-			found = between(pb.AuditKind_AUDIT_KIND_LOST, row.earliest, row.latest)
-		}
-		response.Records = append(response.Records, found)
+		response.Records = append(response.Records, a.decode(row))
 		return a.reserve(int(row.cost))
 	})
 	if response.Cursor == 0 && t.Disabled && inTime(t.LastMillis, pb.EndOfTime) {

@@ -18,11 +18,13 @@ const backupShare = 64
 // backupReader makes the pages of backups. It owns no table.
 type backupReader struct {
 	*transaction
+	epochs    *epochKeeper
 	history   *historyKeeper
 	audit     *auditor
 	leases    *leaseKeeper
 	keys      *recordKeeper
 	producers *producerKeeper
+	group     *groupKeeper
 
 	saved bool // see Figures
 }
@@ -37,71 +39,26 @@ func (b *backupReader) page(r *pb.BackupRequest) *pb.BackupResponse {
 		b.saved = true
 		return new(pb.BackupResponse)
 	}
-	var dropped []changedKey
-	start, known := Moment{Revision: r.Revision, Step: r.Step}, len(r.Key) == 0 || r.Revision >= b.meta.compacted
-	if !known {
-		dropped, known = b.history.overtaken.since(start, &b.meta)
-		b.store.Charge(int64(len(b.history.overtaken.changes)))
-	}
-	if !known || len(r.Key) > 0 && r.Epoch != uint64(b.meta.epoch) {
+	if len(r.Key) > 0 && r.Epoch != uint64(b.meta.epoch) {
 		b.fail(pb.Error_ERROR_COMPACTED)
 		return nil
 	}
-	if b.meta.sweeping { // history has yet to get changes behind the next page's place in it
-		b.fail(pb.Error_ERROR_BUSY)
+	start := Moment{Revision: r.Revision, Step: r.Step}
+	if len(r.Key) == 0 {
+		start = b.present()
+	}
+	changed, next := b.changesFrom(start, r.Key)
+	if b.failed() {
 		return nil
 	}
-	b.history.overtaken.expectPage(&b.meta)
-	page, room := new(pb.Page), max(b.limits.ResponseBytes/backupShare, 1)
-	take := func(key []byte, found Record) {
-		kv := &pb.KeyValue{}
-		if found.Live() {
-			kv = found.KeyValue(nil)
-			kv.Value, kv.Owner = b.keep(found.Value), uint64(found.Owner)
-		}
-		kv.Key = b.keep(key)
-		kv.QueuedAt = b.keys.queuedAt(kv)
-		page.Kvs = append(page.Kvs, kv)
-		room -= int64(KeyOverhead + len(key) + len(kv.Value))
+	page := &pb.Page{Kvs: changed}
+	request := &pb.BackupRequest{Epoch: uint64(b.meta.epoch), Key: r.Key, Revision: next.Revision, Step: next.Step}
+	if next != b.present() {
+		return &pb.BackupResponse{Page: page, Next: request}
 	}
-
-	next := &pb.BackupRequest{Epoch: uint64(b.meta.epoch), Key: r.Key, Revision: b.meta.index + 1}
-	if len(r.Key) > 0 {
-		b.history.savePage()
-		scanned, taken := 0, map[string]bool{}
-		b.history.eachChangeFrom(start, dropped, func(changed historyItem) bool {
-			// A page may end inside a revision, which can have millions of changes.
-			if scanned > 0 && start.Before(changed.at) && (room <= 0 || scanned >= historyScanBytes || b.requestWork() > b.limits.sliceWork()) {
-				next.Revision, next.Step = changed.at.Revision, changed.at.Step
-				return false
-			}
-			scanned += KeyOverhead + len(changed.key) + len(changed.before)
-			if bytes.Compare(changed.key, r.Key) < 0 && !taken[string(changed.key)] {
-				// A key that has changed again waits for that item.
-				if found := b.keys.current(changed.key); found.Written.Revision <= changed.at.Revision {
-					taken[string(changed.key)] = true
-					take(changed.key, found)
-				}
-			}
-			return true
-		})
-	}
-	if next.Revision <= b.meta.index {
-		return &pb.BackupResponse{Page: page, Next: next}
-	}
-
 	// New keys have room of their own, so that no rate of change can crowd them out.
-	room, next.Key = max(b.limits.ResponseBytes/backupShare, 1), nil
-	b.scan(records.between(r.Key, []byte{0}), func(stored, encoded []byte) bool {
-		if room <= 0 {
-			next.Key = b.keep(stored[1:])
-			return false
-		}
-		take(stored[1:], DecodeRecord(encoded))
-		return true
-	})
-	if len(next.Key) > 0 {
-		return &pb.BackupResponse{Page: page, Next: next}
+	if page.Kvs, request.Key = b.appendKeysFrom(page.Kvs, r.Key); len(request.Key) > 0 {
+		return &pb.BackupResponse{Page: page, Next: request}
 	}
 
 	b.request.maxWork = b.limits.Work // The group bounds its leases and producers, and a limited name pays for them later.
@@ -110,19 +67,107 @@ func (b *backupReader) page(r *pb.BackupRequest) *pb.BackupResponse {
 		return b.reserve(0)
 	})
 	page.Producers, page.Audited = b.allProducers(), b.audit.recording()
-	page.Summary = &pb.Summary{
-		Epoch: uint64(b.meta.epoch), Index: uint64(b.meta.index),
-		Keys: b.meta.keys, Leases: b.meta.leases, Producers: int64(len(page.Producers)), DataBytes: b.meta.dataBytes,
-	}
+	page.Summary = b.summary(int64(len(page.Producers)))
 	return &pb.BackupResponse{Page: page}
+}
+
+func (b *backupReader) summary(producers int64) *pb.Summary {
+	return &pb.Summary{
+		Epoch: uint64(b.meta.epoch), Index: uint64(b.meta.index),
+		Keys: b.meta.keys, Leases: b.meta.leases, Producers: producers, DataBytes: b.meta.dataBytes,
+	}
+}
+
+// present is the moment of the next change.
+func (b *backupReader) present() Moment { return Moment{Revision: b.meta.index + 1} }
+
+func (b *backupReader) pageRoom() int64 { return max(b.limits.ResponseBytes/backupShare, 1) }
+
+func (b *backupReader) pair(key []byte, found Record) *pb.KeyValue {
+	kv := &pb.KeyValue{}
+	if found.Live() {
+		kv = found.KeyValue(nil)
+		kv.Value, kv.Owner = b.keep(found.Value), uint64(found.Owner)
+	}
+	kv.Key = b.keep(key)
+	kv.QueuedAt = b.keys.queuedAt(kv)
+	return kv
+}
+
+func pairSize(kv *pb.KeyValue) int64 { return int64(KeyOverhead + len(kv.Key) + len(kv.Value)) }
+
+// changesFrom returns a page of the keys that have changed from a moment on, and where to go on. If end is set, only keys below it count.
+func (b *backupReader) changesFrom(start Moment, end []byte) (kvs []*pb.KeyValue, next Moment) {
+	var dropped []changedKey
+	if start.Revision < b.meta.compacted {
+		var known bool
+		dropped, known = b.history.overtaken.since(start, &b.meta)
+		if b.store.Charge(int64(len(b.history.overtaken.changes))); !known {
+			b.fail(pb.Error_ERROR_COMPACTED)
+			return nil, start
+		}
+	}
+	if b.meta.sweeping { // history has yet to get changes behind the next page's place in it
+		b.fail(pb.Error_ERROR_BUSY)
+		return nil, start
+	}
+	b.history.overtaken.expectPage(&b.meta)
+	if next = b.present(); start == next {
+		return nil, next
+	}
+	b.history.savePage()
+	room, scanned, taken := b.pageRoom(), 0, map[string]bool{}
+	take := func(key []byte, found Record) {
+		kvs = append(kvs, b.pair(key, found))
+		room -= pairSize(kvs[len(kvs)-1])
+	}
+	b.history.eachChangeFrom(start, dropped, func(changed historyItem) bool {
+		// A page may end inside a revision, which can have millions of changes.
+		if scanned > 0 && start.Before(changed.at) && (room <= 0 || scanned >= historyScanBytes || b.requestWork() > b.limits.sliceWork()) {
+			next = changed.at
+			return false
+		}
+		switch scanned += KeyOverhead + len(changed.key) + len(changed.before); {
+		case len(end) > 0 && bytes.Compare(changed.key, end) >= 0 || taken[string(changed.key)]:
+		case changed.size == 0 && len(changed.before) > 0 && len(dropped) == 0: // A deletion needs no look-up, since any later change has an item.
+			take(changed.key, Record{})
+		default:
+			// A key that has changed again waits for that item.
+			if found := b.keys.current(changed.key); found.Written.Revision <= changed.at.Revision {
+				taken[string(changed.key)] = true
+				take(changed.key, found)
+			}
+		}
+		return true
+	})
+	return kvs, next
+}
+
+// appendKeysFrom appends a page of the keys as they are now, and returns the next key, if there is one.
+func (b *backupReader) appendKeysFrom(kvs []*pb.KeyValue, first []byte) (_ []*pb.KeyValue, next []byte) {
+	room := b.pageRoom()
+	b.scan(records.between(first, []byte{0}), func(stored, encoded []byte) bool {
+		if room <= 0 {
+			next = b.keep(stored[1:])
+			return false
+		}
+		kvs = append(kvs, b.pair(stored[1:], DecodeRecord(encoded)))
+		room -= pairSize(kvs[len(kvs)-1])
+		return true
+	})
+	return kvs, next
 }
 
 // allProducers returns them for the last page.
 func (b *backupReader) allProducers() (all []*pb.SavedProducer) {
 	b.producers.each(producers.all(), func(p *pb.SavedProducer) bool {
-		p.Name, p.RequestChecksum, p.Response = b.keep(p.Name), b.keep(p.RequestChecksum), b.keep(p.Response)
-		all = append(all, p)
+		all = append(all, b.keepProducer(p))
 		return b.reserve(int(ProducerBytes(p)) - KeyOverhead)
 	})
 	return all
+}
+
+func (b *backupReader) keepProducer(p *pb.SavedProducer) *pb.SavedProducer {
+	p.Name, p.RequestChecksum, p.Response = b.keep(p.Name), b.keep(p.RequestChecksum), b.keep(p.Response)
+	return p
 }

@@ -52,7 +52,7 @@
 //	reaper           reaper.go               ending a lease, with its keys
 //	leaseWatch       lease_watch.go          this replica's votes to end them; timers.go, claims.go and pace.go time those
 //	groupKeeper      settings.go             settings, and the signed records of members.go and revocations.go
-//	backupReader     backup.go               the whole state, a page at a time
+//	backupReader     backup*.go              the whole state, a page at a time; and its changes, for a mirror
 //	restoreKeeper    restore.go, install.go  staging a backup, and putting it in place
 //
 // # A salvage

@@ -146,6 +146,8 @@ func (m *Machine) execute(r *pb.Request) *pb.Response {
 		response.Result = &pb.Response_Epochs{Epochs: m.epochs.list(op.Epochs)}
 	case *pb.Request_Backup:
 		response.Result = &pb.Response_Backup{Backup: m.backup.page(op.Backup)}
+	case *pb.Request_Mirror:
+		response.Result = &pb.Response_Mirror{Mirror: m.backup.piece(op.Mirror)}
 	case *pb.Request_Restore:
 		response.Result = &pb.Response_Restore{Restore: m.restore.step(op.Restore)}
 	case *pb.Request_NextManifest:

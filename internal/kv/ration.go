@@ -190,7 +190,7 @@ func (tx *transaction) ration(r *pb.Request) bool {
 		tx.request.maxWork = max(rationWork, tx.share.work/256-tx.work())
 	}
 	// These cannot be stopped part of the way.
-	if r.GetHistory() != nil || r.GetBackup() != nil || r.GetRestore() != nil {
+	if r.GetHistory() != nil || r.GetBackup() != nil || r.GetMirror() != nil || r.GetRestore() != nil {
 		tx.fail(pb.Error_ERROR_BUSY)
 	}
 	return !tx.failed()

@@ -79,7 +79,7 @@ func (tx *transaction) timeRead(r *pb.Request) func() {
 	if get := r.GetRange(); get != nil && len(get.RangeEnd) == 0 && get.Revision <= 0 {
 		return tx.host.Progress // one access cannot be stopped
 	}
-	if tx.host.Clock == nil || r.GetHistory() != nil || r.GetBackup() != nil {
+	if tx.host.Clock == nil || r.GetHistory() != nil || r.GetBackup() != nil || r.GetMirror() != nil {
 		return tx.host.Progress
 	}
 	var last, spent time.Duration

@@ -11,8 +11,7 @@ import (
 // list is signed, and each replica judges it for itself, so whatever is stored
 // here can be replaced: by whoever has seen it.
 func (k *groupKeeper) swapRevocations(r *pb.RevocationsRequest) *pb.RevocationsResponse {
-	row, _ := k.store.Get(k.key(revocations, nil))
-	version, list := row[:min(len(row), len(checksum.Hash{}))], row[min(len(row), len(checksum.Hash{})):]
+	version, list := k.revoked()
 	if !bytes.Equal(version, r.Seen) {
 		k.reserve(len(list))
 		return &pb.RevocationsResponse{Version: k.keep(version), List: k.keep(list)}
@@ -23,4 +22,10 @@ func (k *groupKeeper) swapRevocations(r *pb.RevocationsRequest) *pb.RevocationsR
 	next := k.store.Hash(r.Replacement)
 	k.store.Put(k.key(revocations, nil), append(next[:], r.Replacement...))
 	return &pb.RevocationsResponse{Version: next[:], List: r.Replacement}
+}
+
+func (k *groupKeeper) revoked() (version, list []byte) {
+	row, _ := k.store.Get(k.key(revocations, nil))
+	size := min(len(row), len(checksum.Hash{}))
+	return row[:size], row[size:]
 }

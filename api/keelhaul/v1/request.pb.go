@@ -242,6 +242,7 @@ type Request struct {
 	//	*Request_Audit
 	//	*Request_AuditSet
 	//	*Request_AuditList
+	//	*Request_Mirror
 	//	*Request_ExpiryVotes
 	//	*Request_Revocations
 	//	*Request_NextManifest
@@ -517,6 +518,15 @@ func (x *Request) GetAuditList() *AuditListRequest {
 	return nil
 }
 
+func (x *Request) GetMirror() *MirrorRequest {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Mirror); ok {
+			return x.Mirror
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetExpiryVotes() *ExpiryVotes {
 	if x != nil {
 		if x, ok := x.Op.(*Request_ExpiryVotes); ok {
@@ -644,6 +654,10 @@ type Request_AuditList struct {
 	AuditList *AuditListRequest `protobuf:"bytes,38,opt,name=audit_list,json=auditList,proto3,oneof"`
 }
 
+type Request_Mirror struct {
+	Mirror *MirrorRequest `protobuf:"bytes,52,opt,name=mirror,proto3,oneof"`
+}
+
 type Request_ExpiryVotes struct {
 	// For replicas only: from a client it is ERROR_MALFORMED.
 	ExpiryVotes *ExpiryVotes `protobuf:"bytes,19,opt,name=expiry_votes,json=expiryVotes,proto3,oneof"`
@@ -707,6 +721,8 @@ func (*Request_AuditSet) isRequest_Op() {}
 
 func (*Request_AuditList) isRequest_Op() {}
 
+func (*Request_Mirror) isRequest_Op() {}
+
 func (*Request_ExpiryVotes) isRequest_Op() {}
 
 func (*Request_Revocations) isRequest_Op() {}
@@ -757,6 +773,7 @@ type Response struct {
 	//	*Response_Audit
 	//	*Response_AuditSet
 	//	*Response_AuditList
+	//	*Response_Mirror
 	//	*Response_Revocations
 	//	*Response_NextManifest
 	Result        isResponse_Result `protobuf_oneof:"result"`
@@ -1073,6 +1090,15 @@ func (x *Response) GetAuditList() *AuditTrails {
 	return nil
 }
 
+func (x *Response) GetMirror() *MirrorResponse {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Mirror); ok {
+			return x.Mirror
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetRevocations() *RevocationsResponse {
 	if x != nil {
 		if x, ok := x.Result.(*Response_Revocations); ok {
@@ -1191,6 +1217,10 @@ type Response_AuditList struct {
 	AuditList *AuditTrails `protobuf:"bytes,38,opt,name=audit_list,json=auditList,proto3,oneof"`
 }
 
+type Response_Mirror struct {
+	Mirror *MirrorResponse `protobuf:"bytes,52,opt,name=mirror,proto3,oneof"`
+}
+
 type Response_Revocations struct {
 	Revocations *RevocationsResponse `protobuf:"bytes,30,opt,name=revocations,proto3,oneof"`
 }
@@ -1246,6 +1276,8 @@ func (*Response_Audit) isResponse_Result() {}
 func (*Response_AuditSet) isResponse_Result() {}
 
 func (*Response_AuditList) isResponse_Result() {}
+
+func (*Response_Mirror) isResponse_Result() {}
 
 func (*Response_Revocations) isResponse_Result() {}
 
@@ -2380,7 +2412,7 @@ var File_keelhaul_v1_request_proto protoreflect.FileDescriptor
 
 const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\n" +
-	"\x19keelhaul/v1/request.proto\x12\vkeelhaul.v1\x1a\x17keelhaul/v1/audit.proto\x1a\x18keelhaul/v1/backup.proto\x1a\x16keelhaul/v1/keys.proto\x1a\x18keelhaul/v1/leases.proto\x1a\x1bkeelhaul/v1/producers.proto\"\xf3\r\n" +
+	"\x19keelhaul/v1/request.proto\x12\vkeelhaul.v1\x1a\x17keelhaul/v1/audit.proto\x1a\x18keelhaul/v1/backup.proto\x1a\x16keelhaul/v1/keys.proto\x1a\x18keelhaul/v1/leases.proto\x1a\x18keelhaul/v1/mirror.proto\x1a\x1bkeelhaul/v1/producers.proto\"\xa9\x0e\n" +
 	"\aRequest\x12.\n" +
 	"\asession\x18\x01 \x01(\v2\x14.keelhaul.v1.SessionR\asession\x121\n" +
 	"\bproducer\x18\x18 \x01(\v2\x15.keelhaul.v1.ProducerR\bproducer\x121\n" +
@@ -2412,11 +2444,12 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\x05audit\x18$ \x01(\v2\x19.keelhaul.v1.AuditRequestH\x00R\x05audit\x12;\n" +
 	"\taudit_set\x18% \x01(\v2\x1c.keelhaul.v1.AuditSetRequestH\x00R\bauditSet\x12>\n" +
 	"\n" +
-	"audit_list\x18& \x01(\v2\x1d.keelhaul.v1.AuditListRequestH\x00R\tauditList\x12=\n" +
+	"audit_list\x18& \x01(\v2\x1d.keelhaul.v1.AuditListRequestH\x00R\tauditList\x124\n" +
+	"\x06mirror\x184 \x01(\v2\x1a.keelhaul.v1.MirrorRequestH\x00R\x06mirror\x12=\n" +
 	"\fexpiry_votes\x18\x13 \x01(\v2\x18.keelhaul.v1.ExpiryVotesH\x00R\vexpiryVotes\x12C\n" +
 	"\vrevocations\x18\x1e \x01(\v2\x1f.keelhaul.v1.RevocationsRequestH\x00R\vrevocations\x12G\n" +
 	"\rnext_manifest\x18# \x01(\v2 .keelhaul.v1.NextManifestRequestH\x00R\fnextManifestB\x04\n" +
-	"\x02op\"\xb6\x0f\n" +
+	"\x02op\"\xed\x0f\n" +
 	"\bResponse\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.keelhaul.v1.HeaderR\x06header\x12(\n" +
 	"\x05error\x18\x14 \x01(\x0e2\x12.keelhaul.v1.ErrorR\x05error\x12)\n" +
@@ -2454,7 +2487,8 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\x05audit\x18$ \x01(\v2\x1a.keelhaul.v1.AuditResponseH\x00R\x05audit\x127\n" +
 	"\taudit_set\x18% \x01(\v2\x18.keelhaul.v1.AuditTrailsH\x00R\bauditSet\x129\n" +
 	"\n" +
-	"audit_list\x18& \x01(\v2\x18.keelhaul.v1.AuditTrailsH\x00R\tauditList\x12D\n" +
+	"audit_list\x18& \x01(\v2\x18.keelhaul.v1.AuditTrailsH\x00R\tauditList\x125\n" +
+	"\x06mirror\x184 \x01(\v2\x1b.keelhaul.v1.MirrorResponseH\x00R\x06mirror\x12D\n" +
 	"\vrevocations\x18\x1e \x01(\v2 .keelhaul.v1.RevocationsResponseH\x00R\vrevocations\x12H\n" +
 	"\rnext_manifest\x18# \x01(\v2!.keelhaul.v1.NextManifestResponseH\x00R\fnextManifestB\b\n" +
 	"\x06result\"4\n" +
@@ -2631,26 +2665,28 @@ var file_keelhaul_v1_request_proto_goTypes = []any{
 	(*AuditRequest)(nil),            // 38: keelhaul.v1.AuditRequest
 	(*AuditSetRequest)(nil),         // 39: keelhaul.v1.AuditSetRequest
 	(*AuditListRequest)(nil),        // 40: keelhaul.v1.AuditListRequest
-	(*ExpiryVotes)(nil),             // 41: keelhaul.v1.ExpiryVotes
-	(*RangeResponse)(nil),           // 42: keelhaul.v1.RangeResponse
-	(*PutResponse)(nil),             // 43: keelhaul.v1.PutResponse
-	(*DeleteRangeResponse)(nil),     // 44: keelhaul.v1.DeleteRangeResponse
-	(*AddResponse)(nil),             // 45: keelhaul.v1.AddResponse
-	(*TxnResponse)(nil),             // 46: keelhaul.v1.TxnResponse
-	(*LeaseRenewResponse)(nil),      // 47: keelhaul.v1.LeaseRenewResponse
-	(*LeaseGrantResponse)(nil),      // 48: keelhaul.v1.LeaseGrantResponse
-	(*LeaseRevokeResponse)(nil),     // 49: keelhaul.v1.LeaseRevokeResponse
-	(*LeaseTimeToLiveResponse)(nil), // 50: keelhaul.v1.LeaseTimeToLiveResponse
-	(*LeaseListResponse)(nil),       // 51: keelhaul.v1.LeaseListResponse
-	(*HistoryResponse)(nil),         // 52: keelhaul.v1.HistoryResponse
-	(*CompactResponse)(nil),         // 53: keelhaul.v1.CompactResponse
-	(*BackupResponse)(nil),          // 54: keelhaul.v1.BackupResponse
-	(*RestoreResponse)(nil),         // 55: keelhaul.v1.RestoreResponse
-	(*ProducerListResponse)(nil),    // 56: keelhaul.v1.ProducerListResponse
-	(*ProducerRetireResponse)(nil),  // 57: keelhaul.v1.ProducerRetireResponse
-	(*AuditResponse)(nil),           // 58: keelhaul.v1.AuditResponse
-	(*AuditTrails)(nil),             // 59: keelhaul.v1.AuditTrails
-	(*Restore)(nil),                 // 60: keelhaul.v1.Restore
+	(*MirrorRequest)(nil),           // 41: keelhaul.v1.MirrorRequest
+	(*ExpiryVotes)(nil),             // 42: keelhaul.v1.ExpiryVotes
+	(*RangeResponse)(nil),           // 43: keelhaul.v1.RangeResponse
+	(*PutResponse)(nil),             // 44: keelhaul.v1.PutResponse
+	(*DeleteRangeResponse)(nil),     // 45: keelhaul.v1.DeleteRangeResponse
+	(*AddResponse)(nil),             // 46: keelhaul.v1.AddResponse
+	(*TxnResponse)(nil),             // 47: keelhaul.v1.TxnResponse
+	(*LeaseRenewResponse)(nil),      // 48: keelhaul.v1.LeaseRenewResponse
+	(*LeaseGrantResponse)(nil),      // 49: keelhaul.v1.LeaseGrantResponse
+	(*LeaseRevokeResponse)(nil),     // 50: keelhaul.v1.LeaseRevokeResponse
+	(*LeaseTimeToLiveResponse)(nil), // 51: keelhaul.v1.LeaseTimeToLiveResponse
+	(*LeaseListResponse)(nil),       // 52: keelhaul.v1.LeaseListResponse
+	(*HistoryResponse)(nil),         // 53: keelhaul.v1.HistoryResponse
+	(*CompactResponse)(nil),         // 54: keelhaul.v1.CompactResponse
+	(*BackupResponse)(nil),          // 55: keelhaul.v1.BackupResponse
+	(*RestoreResponse)(nil),         // 56: keelhaul.v1.RestoreResponse
+	(*ProducerListResponse)(nil),    // 57: keelhaul.v1.ProducerListResponse
+	(*ProducerRetireResponse)(nil),  // 58: keelhaul.v1.ProducerRetireResponse
+	(*AuditResponse)(nil),           // 59: keelhaul.v1.AuditResponse
+	(*AuditTrails)(nil),             // 60: keelhaul.v1.AuditTrails
+	(*MirrorResponse)(nil),          // 61: keelhaul.v1.MirrorResponse
+	(*Restore)(nil),                 // 62: keelhaul.v1.Restore
 }
 var file_keelhaul_v1_request_proto_depIdxs = []int32{
 	4,  // 0: keelhaul.v1.Request.session:type_name -> keelhaul.v1.Session
@@ -2679,47 +2715,49 @@ var file_keelhaul_v1_request_proto_depIdxs = []int32{
 	38, // 23: keelhaul.v1.Request.audit:type_name -> keelhaul.v1.AuditRequest
 	39, // 24: keelhaul.v1.Request.audit_set:type_name -> keelhaul.v1.AuditSetRequest
 	40, // 25: keelhaul.v1.Request.audit_list:type_name -> keelhaul.v1.AuditListRequest
-	41, // 26: keelhaul.v1.Request.expiry_votes:type_name -> keelhaul.v1.ExpiryVotes
-	13, // 27: keelhaul.v1.Request.revocations:type_name -> keelhaul.v1.RevocationsRequest
-	15, // 28: keelhaul.v1.Request.next_manifest:type_name -> keelhaul.v1.NextManifestRequest
-	3,  // 29: keelhaul.v1.Response.header:type_name -> keelhaul.v1.Header
-	0,  // 30: keelhaul.v1.Response.error:type_name -> keelhaul.v1.Error
-	20, // 31: keelhaul.v1.Response.compacted_keys:type_name -> keelhaul.v1.KeyRange
-	3,  // 32: keelhaul.v1.Response.first_header:type_name -> keelhaul.v1.Header
-	42, // 33: keelhaul.v1.Response.range:type_name -> keelhaul.v1.RangeResponse
-	43, // 34: keelhaul.v1.Response.put:type_name -> keelhaul.v1.PutResponse
-	44, // 35: keelhaul.v1.Response.delete_range:type_name -> keelhaul.v1.DeleteRangeResponse
-	45, // 36: keelhaul.v1.Response.add:type_name -> keelhaul.v1.AddResponse
-	46, // 37: keelhaul.v1.Response.txn:type_name -> keelhaul.v1.TxnResponse
-	47, // 38: keelhaul.v1.Response.lease_renew:type_name -> keelhaul.v1.LeaseRenewResponse
-	48, // 39: keelhaul.v1.Response.lease_grant:type_name -> keelhaul.v1.LeaseGrantResponse
-	49, // 40: keelhaul.v1.Response.lease_revoke:type_name -> keelhaul.v1.LeaseRevokeResponse
-	50, // 41: keelhaul.v1.Response.lease_time_to_live:type_name -> keelhaul.v1.LeaseTimeToLiveResponse
-	51, // 42: keelhaul.v1.Response.lease_list:type_name -> keelhaul.v1.LeaseListResponse
-	52, // 43: keelhaul.v1.Response.history:type_name -> keelhaul.v1.HistoryResponse
-	53, // 44: keelhaul.v1.Response.compact:type_name -> keelhaul.v1.CompactResponse
-	6,  // 45: keelhaul.v1.Response.session_open:type_name -> keelhaul.v1.SessionOpenResponse
-	8,  // 46: keelhaul.v1.Response.session_close:type_name -> keelhaul.v1.SessionCloseResponse
-	10, // 47: keelhaul.v1.Response.status:type_name -> keelhaul.v1.StatusResponse
-	12, // 48: keelhaul.v1.Response.hash:type_name -> keelhaul.v1.HashResponse
-	18, // 49: keelhaul.v1.Response.epochs:type_name -> keelhaul.v1.EpochsResponse
-	54, // 50: keelhaul.v1.Response.backup:type_name -> keelhaul.v1.BackupResponse
-	55, // 51: keelhaul.v1.Response.restore:type_name -> keelhaul.v1.RestoreResponse
-	56, // 52: keelhaul.v1.Response.producer_list:type_name -> keelhaul.v1.ProducerListResponse
-	57, // 53: keelhaul.v1.Response.producer_retire:type_name -> keelhaul.v1.ProducerRetireResponse
-	58, // 54: keelhaul.v1.Response.audit:type_name -> keelhaul.v1.AuditResponse
-	59, // 55: keelhaul.v1.Response.audit_set:type_name -> keelhaul.v1.AuditTrails
-	59, // 56: keelhaul.v1.Response.audit_list:type_name -> keelhaul.v1.AuditTrails
-	14, // 57: keelhaul.v1.Response.revocations:type_name -> keelhaul.v1.RevocationsResponse
-	16, // 58: keelhaul.v1.Response.next_manifest:type_name -> keelhaul.v1.NextManifestResponse
-	19, // 59: keelhaul.v1.EpochsResponse.epochs:type_name -> keelhaul.v1.Epoch
-	20, // 60: keelhaul.v1.Epoch.lost_keys:type_name -> keelhaul.v1.KeyRange
-	60, // 61: keelhaul.v1.Epoch.restore:type_name -> keelhaul.v1.Restore
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	41, // 26: keelhaul.v1.Request.mirror:type_name -> keelhaul.v1.MirrorRequest
+	42, // 27: keelhaul.v1.Request.expiry_votes:type_name -> keelhaul.v1.ExpiryVotes
+	13, // 28: keelhaul.v1.Request.revocations:type_name -> keelhaul.v1.RevocationsRequest
+	15, // 29: keelhaul.v1.Request.next_manifest:type_name -> keelhaul.v1.NextManifestRequest
+	3,  // 30: keelhaul.v1.Response.header:type_name -> keelhaul.v1.Header
+	0,  // 31: keelhaul.v1.Response.error:type_name -> keelhaul.v1.Error
+	20, // 32: keelhaul.v1.Response.compacted_keys:type_name -> keelhaul.v1.KeyRange
+	3,  // 33: keelhaul.v1.Response.first_header:type_name -> keelhaul.v1.Header
+	43, // 34: keelhaul.v1.Response.range:type_name -> keelhaul.v1.RangeResponse
+	44, // 35: keelhaul.v1.Response.put:type_name -> keelhaul.v1.PutResponse
+	45, // 36: keelhaul.v1.Response.delete_range:type_name -> keelhaul.v1.DeleteRangeResponse
+	46, // 37: keelhaul.v1.Response.add:type_name -> keelhaul.v1.AddResponse
+	47, // 38: keelhaul.v1.Response.txn:type_name -> keelhaul.v1.TxnResponse
+	48, // 39: keelhaul.v1.Response.lease_renew:type_name -> keelhaul.v1.LeaseRenewResponse
+	49, // 40: keelhaul.v1.Response.lease_grant:type_name -> keelhaul.v1.LeaseGrantResponse
+	50, // 41: keelhaul.v1.Response.lease_revoke:type_name -> keelhaul.v1.LeaseRevokeResponse
+	51, // 42: keelhaul.v1.Response.lease_time_to_live:type_name -> keelhaul.v1.LeaseTimeToLiveResponse
+	52, // 43: keelhaul.v1.Response.lease_list:type_name -> keelhaul.v1.LeaseListResponse
+	53, // 44: keelhaul.v1.Response.history:type_name -> keelhaul.v1.HistoryResponse
+	54, // 45: keelhaul.v1.Response.compact:type_name -> keelhaul.v1.CompactResponse
+	6,  // 46: keelhaul.v1.Response.session_open:type_name -> keelhaul.v1.SessionOpenResponse
+	8,  // 47: keelhaul.v1.Response.session_close:type_name -> keelhaul.v1.SessionCloseResponse
+	10, // 48: keelhaul.v1.Response.status:type_name -> keelhaul.v1.StatusResponse
+	12, // 49: keelhaul.v1.Response.hash:type_name -> keelhaul.v1.HashResponse
+	18, // 50: keelhaul.v1.Response.epochs:type_name -> keelhaul.v1.EpochsResponse
+	55, // 51: keelhaul.v1.Response.backup:type_name -> keelhaul.v1.BackupResponse
+	56, // 52: keelhaul.v1.Response.restore:type_name -> keelhaul.v1.RestoreResponse
+	57, // 53: keelhaul.v1.Response.producer_list:type_name -> keelhaul.v1.ProducerListResponse
+	58, // 54: keelhaul.v1.Response.producer_retire:type_name -> keelhaul.v1.ProducerRetireResponse
+	59, // 55: keelhaul.v1.Response.audit:type_name -> keelhaul.v1.AuditResponse
+	60, // 56: keelhaul.v1.Response.audit_set:type_name -> keelhaul.v1.AuditTrails
+	60, // 57: keelhaul.v1.Response.audit_list:type_name -> keelhaul.v1.AuditTrails
+	61, // 58: keelhaul.v1.Response.mirror:type_name -> keelhaul.v1.MirrorResponse
+	14, // 59: keelhaul.v1.Response.revocations:type_name -> keelhaul.v1.RevocationsResponse
+	16, // 60: keelhaul.v1.Response.next_manifest:type_name -> keelhaul.v1.NextManifestResponse
+	19, // 61: keelhaul.v1.EpochsResponse.epochs:type_name -> keelhaul.v1.Epoch
+	20, // 62: keelhaul.v1.Epoch.lost_keys:type_name -> keelhaul.v1.KeyRange
+	62, // 63: keelhaul.v1.Epoch.restore:type_name -> keelhaul.v1.Restore
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_keelhaul_v1_request_proto_init() }
@@ -2731,6 +2769,7 @@ func file_keelhaul_v1_request_proto_init() {
 	file_keelhaul_v1_backup_proto_init()
 	file_keelhaul_v1_keys_proto_init()
 	file_keelhaul_v1_leases_proto_init()
+	file_keelhaul_v1_mirror_proto_init()
 	file_keelhaul_v1_producers_proto_init()
 	file_keelhaul_v1_request_proto_msgTypes[0].OneofWrappers = []any{
 		(*Request_Range)(nil),
@@ -2757,6 +2796,7 @@ func file_keelhaul_v1_request_proto_init() {
 		(*Request_Audit)(nil),
 		(*Request_AuditSet)(nil),
 		(*Request_AuditList)(nil),
+		(*Request_Mirror)(nil),
 		(*Request_ExpiryVotes)(nil),
 		(*Request_Revocations)(nil),
 		(*Request_NextManifest)(nil),
@@ -2786,6 +2826,7 @@ func file_keelhaul_v1_request_proto_init() {
 		(*Response_Audit)(nil),
 		(*Response_AuditSet)(nil),
 		(*Response_AuditList)(nil),
+		(*Response_Mirror)(nil),
 		(*Response_Revocations)(nil),
 		(*Response_NextManifest)(nil),
 	}

@@ -130,3 +130,13 @@ func AllBut(spared *Identity) map[string]uint64 {
 
 // HasRoom reports whether the list leaves room to revoke what is stolen. No line is ever removed.
 func (r *Revocations) HasRoom() bool { return len(r.Signed) < MaxStoredBytes-theftBytes }
+
+// Without returns the list's lines but for those of some replicas' names. Those stand for seats, in any group of the authority.
+func (r *Revocations) Without(peers ...string) map[string]uint64 {
+	lines := Union(r.Below)
+	for _, name := range peers {
+		delete(lines, name)
+		delete(lines, sparedLine(name))
+	}
+	return lines
+}

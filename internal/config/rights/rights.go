@@ -68,7 +68,7 @@ func (id *Identity) Allows(r *pb.Request) bool {
 		return id.MayRead(op.History.GetKey(), op.History.GetRangeEnd())
 	case *pb.Request_Audit:
 		return id.MayRead(op.Audit.GetKey(), op.Audit.GetRangeEnd())
-	case *pb.Request_Backup:
+	case *pb.Request_Backup, *pb.Request_Mirror:
 		return id.MayRead(nil, []byte{0})
 	case *pb.Request_Put:
 		return id.mayWrite(op.Put.GetKey(), nil)

@@ -44,6 +44,7 @@ const (
 	requestAudit          = 36
 	requestAuditSet       = 37
 	requestAuditList      = 38
+	requestMirror         = 52
 
 	txnSuccess, txnFailure = 2, 3
 	opRange, opTxn         = 1, 4
@@ -90,7 +91,7 @@ func (s *skim) request(message []byte) {
 		case requestSession, requestProducer:
 			return
 		case requestRange, requestTimeToLive, requestLeaseList, requestHistory, requestStatus, requestHash, requestEpochs, requestBackup, requestProducerList,
-			requestAudit, requestAuditList:
+			requestAudit, requestAuditList, requestMirror:
 		case requestProducerRetire, requestAuditSet:
 			s.writes = true
 		case requestLeaseRenew:

@@ -13,6 +13,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"filippo.io/age"
+
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/base/userfile"
@@ -38,11 +40,23 @@ const (
 // ErrDamaged is wrapped by the error for a file that is not as it was written.
 var ErrDamaged = errors.New("the backup is damaged")
 
-// Write writes a file, and returns its summary.
-func Write(to io.Writer, pages Pages) (*pb.Summary, error) {
+// Write writes a file, and returns its summary. With recipients, that is inside a file of age.
+func Write(to io.Writer, pages Pages, recipients ...age.Recipient) (*pb.Summary, error) {
+	finish := func() error { return nil }
+	if len(recipients) > 0 {
+		held := bufio.NewWriterSize(to, 64<<10) // so that a refusal leaves no header behind
+		encrypter, err := age.Encrypt(held, recipients...)
+		if err != nil {
+			return nil, err
+		}
+		to, finish = encrypter, func() error { return errors.Join(encrypter.Close(), held.Flush()) }
+	}
 	summary, ending, err := WriteBody(to, pages)
 	if err == nil {
 		_, err = to.Write(ending)
+	}
+	if err == nil {
+		err = finish()
 	}
 	return summary, err
 }
@@ -74,7 +88,7 @@ func WriteBody(to io.Writer, pages Pages) (summary *pb.Summary, ending []byte, e
 
 // Save gives a file its name only when it is whole and durable. It follows links, and refuses
 // all that is not a plain file, since a rename would put nothing there.
-func Save(path string, pages Pages) (*pb.Summary, error) {
+func Save(path string, pages Pages, recipients ...age.Recipient) (*pb.Summary, error) {
 	if IsStandardOutput(path) {
 		return nil, fmt.Errorf("%s is standard output; give the name of a file", path)
 	}
@@ -93,21 +107,35 @@ func Save(path string, pages Pages) (*pb.Summary, error) {
 	}
 	defer os.Remove(file.Name())
 	defer file.Close()
-	if _, err := Write(file, pages); err != nil {
+	written := sha256.New()
+	summary, err := Write(io.MultiWriter(file, written), pages, recipients...)
+	if err != nil {
 		return nil, err
 	}
 	if err := file.Sync(); err != nil {
 		return nil, err
 	}
-	// Only the checksums are checked. Content that a restore would refuse may still be the last copy.
-	var summary *pb.Summary
-	for page, err := range Read(io.NewSectionReader(file, 0, 1<<62)) {
-		if err != nil {
-			return nil, err
-		}
-		summary = page.Summary
+	if err := readBack(io.NewSectionReader(file, 0, 1<<62), len(recipients) > 0, written.Sum(nil)); err != nil {
+		return nil, err
 	}
 	return summary, errors.Join(os.Rename(file.Name(), path), directory.Sync())
+}
+
+// readBack checks only checksums. Content that a restore would refuse may still be the last copy.
+func readBack(file io.Reader, encrypted bool, sum []byte) error {
+	if encrypted {
+		found := sha256.New()
+		if _, err := io.Copy(found, file); err != nil || bytes.Equal(found.Sum(nil), sum) {
+			return err
+		}
+		return fmt.Errorf("%w: it does not read back as it was written", ErrDamaged)
+	}
+	for _, err := range Read(file) {
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // IsStandardOutput reports whether a path is "-", or another name for what this process prints to.

@@ -19,6 +19,8 @@ type Verified struct {
 	*pb.Summary
 	Audited  []*pb.AuditSetRequest
 	Produced Producers
+	// Bytes is what the quota charges for the content.
+	Bytes int64
 	// final says of each pair in the file, in order, whether it is in the state that the backup ends with.
 	final []bool
 }
@@ -61,10 +63,13 @@ func (v *Verified) Final(pages Pages) Pages {
 // Verify reads a whole file. Besides the checksums it checks all
 // that a group would check of the content, so that a restore which must fail
 // does not close the group first. It needs a few tens of bytes of memory for each key.
-func Verify(file io.Reader) (*Verified, error) {
+func Verify(file io.Reader) (*Verified, error) { return VerifyPages(Read(file)) }
+
+// VerifyPages is Verify for pages from anywhere.
+func VerifyPages(pages Pages) (*Verified, error) {
 	var last *pb.Page
 	c := content{seed: maphash.MakeSeed(), live: map[uint64]livePair{}, attached: map[uint64]int64{}, leases: map[int64]bool{}, producers: map[string]savedProducer{}}
-	for page, err := range Read(file) {
+	for page, err := range pages {
 		if err != nil {
 			return nil, err
 		}
@@ -78,7 +83,7 @@ func Verify(file io.Reader) (*Verified, error) {
 	for _, pair := range c.live {
 		final[pair.position] = true
 	}
-	return &Verified{last.Summary, last.Audited, c.produced(), final}, nil
+	return &Verified{last.Summary, last.Audited, c.produced(), c.size(), final}, nil
 }
 
 // TooLargeError names a key that no request can hold. An etcd with a higher limit may have one.
@@ -163,14 +168,18 @@ func (c *content) validate(step *pb.RestoreRequest) {
 	}
 }
 
-// check compares the content with the summary, by which a restore judges the quota beforehand.
-func (c *content) check(summary *pb.Summary) error {
-	c.validate(&pb.RestoreRequest{Step: &pb.RestoreRequest_Begin{Begin: summary}})
-	pool := c.produced().Bytes
-	size := pool + int64(quotaOverhead*len(c.leases))
+func (c *content) size() int64 {
+	size := c.produced().Bytes + int64(quotaOverhead*len(c.leases))
 	for _, pair := range c.live {
 		size += pair.size
 	}
+	return size
+}
+
+// check compares the content with the summary, by which a restore judges the quota beforehand.
+func (c *content) check(summary *pb.Summary) error {
+	c.validate(&pb.RestoreRequest{Step: &pb.RestoreRequest_Begin{Begin: summary}})
+	pool, size := c.produced().Bytes, c.size()
 	switch {
 	case uint64(c.lastRevision) > summary.Index:
 		return fmt.Errorf("a key has revision %d, beyond the backup's index %d", c.lastRevision, summary.Index)

@@ -14,7 +14,7 @@ func ReadOnly(r *pb.Request) bool {
 	switch op := r.Op.(type) {
 	case *pb.Request_Range, *pb.Request_History, *pb.Request_Status, *pb.Request_Hash,
 		*pb.Request_Epochs, *pb.Request_LeaseTimeToLive, *pb.Request_LeaseList, *pb.Request_Backup, *pb.Request_ProducerList,
-		*pb.Request_Audit, *pb.Request_AuditList:
+		*pb.Request_Audit, *pb.Request_AuditList, *pb.Request_Mirror:
 		return true
 	case *pb.Request_Txn:
 		return !writes(op.Txn)

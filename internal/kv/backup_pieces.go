@@ -1,0 +1,158 @@
+package kv
+
+import (
+	"bytes"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
+)
+
+// A mirror reads changes for ever, and now and then a base between them. Each piece names the cursor from which it was
+// read, and has its checksum from here. So whoever restores can tell that none was skipped or altered on its way.
+
+func (b *backupReader) piece(r *pb.MirrorRequest) *pb.MirrorResponse {
+	from := r.GetFrom()
+	to := &pb.Cursor{Epoch: uint64(b.meta.epoch), Index: uint64(b.meta.index), Revision: b.present().Revision}
+	if from != nil {
+		if !b.vouchesFor(from) {
+			b.fail(pb.Error_ERROR_COMPACTED)
+			return nil
+		}
+		to.Revision, to.Step, to.Trails = from.Revision, from.Step, from.Trails
+	}
+	piece := &pb.Piece{From: from, To: to}
+	if r.GetScan() && from != nil {
+		b.scanPart(piece, r.ScanFrom)
+	} else {
+		var next Moment
+		if piece.Kvs, next = b.changesFrom(Moment{Revision: to.Revision, Step: to.Step}, nil); b.failed() {
+			return nil
+		}
+		if to.Revision, to.Step = next.Revision, next.Step; b.readTrails(piece) && next == b.present() {
+			piece.Cut = b.cut(r)
+		}
+	}
+	wrapped := WrapPiece(piece)
+	b.chargeResponse(len(wrapped))
+	return &pb.MirrorResponse{Piece: wrapped}
+}
+
+// vouchesFor reports whether the present state goes on from the one that a reader last saw.
+func (b *backupReader) vouchesFor(seen *pb.Cursor) bool {
+	if seen.Epoch == 0 || seen.Index > uint64(b.meta.index) || seen.Revision > int64(seen.Index)+1 {
+		return false
+	}
+	_, ok := b.epochs.gapsAbove(int64(seen.Index)).Resume(int64(seen.Index)+1, seen.Epoch, uint64(b.meta.epoch))
+	return ok
+}
+
+// scanPart reads a part of the keys or, after those, of the audit trails. Its cursor is a key of the store.
+func (b *backupReader) scanPart(piece *pb.Piece, from []byte) {
+	piece.Scan, piece.ScanFrom = true, from
+	trails := auditRecords.all()
+	if !bytes.HasPrefix(from, trails.from) {
+		var next []byte
+		if piece.Kvs, next = b.appendKeysFrom(nil, bytes.TrimPrefix(from, records.all().from)); next != nil {
+			piece.ScanTo = append(records.append(nil), next...)
+			return
+		}
+		from = trails.from
+	}
+	room := b.pageRoom()
+	b.scan(span{from, trails.to}, func(key, row []byte) bool {
+		if room <= 0 {
+			piece.ScanTo = b.keep(key)
+			return false
+		}
+		in := Reader{Rest: key[1:]}
+		room -= b.takeRecord(piece, b.keep(in.Bytes()), auditRowOf(key, row))
+		return true
+	})
+}
+
+func (b *backupReader) takeRecord(piece *pb.Piece, prefix []byte, row auditRow) (size int64) {
+	b.store.Charge(itemWork)
+	piece.Records = append(piece.Records, &pb.TrailRecord{Prefix: prefix, Number: row.number, Record: b.audit.decode(row)})
+	return row.cost
+}
+
+// readTrails takes a page of new audit records, and reports whether those are all.
+func (b *backupReader) readTrails(piece *pb.Piece) (all bool) {
+	room := b.pageRoom()
+	piece.To.Trails, all = nil, true
+	for _, t := range b.audit.trails().Trails {
+		cursor := &pb.TrailCursor{Trail: checksum.OfBytes(t.Prefix)}
+		piece.To.Trails = append(piece.To.Trails, cursor)
+		for _, known := range piece.From.GetTrails() {
+			if known.GetTrail() == cursor.Trail && known.GetRead() <= t.Appended { // otherwise it has been erased, and begun again
+				cursor.Read = max(known.GetRead(), 0)
+			}
+		}
+		if piece.From == nil {
+			cursor.Read = t.Appended // a base has those
+		}
+		b.audit.each(t, cursor.Read+1, func(row auditRow) bool {
+			if all = all && room > 0; all {
+				cursor.Read, room = row.number, room-b.takeRecord(piece, t.Prefix, row)
+			}
+			return all
+		})
+	}
+	return all
+}
+
+// cut looks at every lease and producer, since they have no history, and takes what the reader lacks.
+func (b *backupReader) cut(r *pb.MirrorRequest) *pb.Cut {
+	b.request.maxWork = b.limits.Work // as for a backup's last page
+	cut := &pb.Cut{Whole: r.GetListed() == 0 || len(r.LeaseSums) != LeaseBuckets, Audited: b.audit.recording()}
+
+	var sums [LeaseBuckets]uint64
+	b.leases.each(0, func(id int64, l lease) bool {
+		sums[BucketOf(id)] += LeaseSum(id, l.ttl, uint64(l.owner))
+		return true
+	})
+	differs := func(bucket uint32) bool { return cut.Whole || uint32(sums[bucket]) != r.LeaseSums[bucket] }
+	for bucket := range uint32(LeaseBuckets) {
+		if cut.LeaseSum += sums[bucket]; !cut.Whole && differs(bucket) {
+			cut.Buckets = append(cut.Buckets, bucket)
+		}
+	}
+	if cut.Whole || len(cut.Buckets) > 0 {
+		b.leases.each(0, func(id int64, l lease) bool {
+			if !differs(BucketOf(id)) {
+				return true
+			}
+			cut.Leases = append(cut.Leases, &pb.SavedLease{Id: id, Ttl: l.ttl, Owner: uint64(l.owner)})
+			return b.reserve(0)
+		})
+	}
+
+	var count int64
+	b.producers.each(producers.all(), func(p *pb.SavedProducer) bool {
+		count, cut.ProducerSum = count+1, cut.ProducerSum+ProducerSum(p)
+		if !cut.Whole && indexOf(p.Response) < r.Listed { // A write that changes no key has the index of the one before it.
+			return true
+		}
+		cut.Producers = append(cut.Producers, b.keepProducer(p))
+		return b.reserve(int(ProducerBytes(p)) - KeyOverhead)
+	})
+
+	version, list := b.group.revoked()
+	if cut.RevocationsVersion = b.keep(version); cut.Whole || !bytes.Equal(version, r.RevocationsVersion) {
+		cut.Revocations = b.keep(list)
+	}
+	cut.Summary = b.summary(count)
+	return cut
+}
+
+// indexOf returns the index in an encoded response, which begins with its header. It allocates nothing.
+func indexOf(response []byte) uint64 {
+	_, _, tag := protowire.ConsumeTag(response)
+	encoded, _ := protowire.ConsumeBytes(response[max(tag, 0):])
+	var header pb.Header
+	_ = header.UnmarshalVTUnsafe(encoded) // If it is wrong, the reader's sum is, and it asks for all.
+	return header.Index
+}

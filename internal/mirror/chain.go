@@ -1,0 +1,89 @@
+package mirror
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"iter"
+	"runtime"
+
+	"filippo.io/age"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
+
+// chain yields the frames of some files for as long as each follows the last. It ends with an error at damage, and without
+// one at the last frame, or at a gap that the mirror knew of. What is wrong with a file's end does not count if the next goes on.
+func chain(files []file) iter.Seq2[*frame, error] {
+	return func(yield func(*frame, error) bool) {
+		var last *frame
+		var ending error
+		for i, f := range files {
+			before := ending
+			if ending = nil; before == nil && i > 0 && f.number != files[i-1].number+1 {
+				before = damage(f.path, "the file before it is missing")
+			}
+			for next, err := range f.frames() {
+				switch {
+				case err != nil:
+					ending = cmp.Or(before, err)
+				case last == nil && i == 0 || last != nil && bytes.Equal(next.Follows, last.sum) && sameCursor(next.From, last.To):
+					if last, before = next, nil; !yield(next, nil) {
+						return
+					}
+				case last != nil && next.From == nil && (before == nil || errors.Is(before, errTorn)):
+					return
+				default:
+					yield(nil, cmp.Or(before, damage(f.path, "it does not follow what is before it")))
+					return
+				}
+			}
+			if before != nil {
+				ending = before
+				if errors.Is(before, errTorn) { // and this file has no sound frame
+					ending = damage(f.path, "it cannot be read")
+				}
+			}
+		}
+		if ending != nil && !errors.Is(ending, errTorn) {
+			yield(nil, ending)
+		}
+	}
+}
+
+// An opened frame has its piece.
+type opened struct {
+	*frame
+	piece *pb.Piece
+	err   error
+}
+
+// openAll opens frames on several cores, and yields them in order. One with an error is the last.
+func openAll(frames iter.Seq2[*frame, error], identities []age.Identity) iter.Seq[opened] {
+	return func(yield func(opened) bool) {
+		var ahead []chan opened
+		pass := func(left int) bool {
+			for len(ahead) > left {
+				next := <-ahead[0]
+				if ahead = ahead[1:]; !yield(next) || next.err != nil {
+					return false
+				}
+			}
+			return true
+		}
+		for f, err := range frames {
+			result := make(chan opened, 1)
+			go func() {
+				var piece *pb.Piece
+				if err == nil {
+					piece, err = f.open(identities)
+				}
+				result <- opened{f, piece, err}
+			}()
+			if ahead = append(ahead, result); !pass(min(runtime.GOMAXPROCS(0), 8)) {
+				return
+			}
+		}
+		pass(0)
+	}
+}

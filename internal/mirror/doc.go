@@ -1,0 +1,20 @@
+// Package mirror keeps a backup that does not end, in a directory, and reads it back. docs/MIRROR.md is its manual.
+//
+// A group gives out *pieces*. Most have the keys that have changed since the last, and the one that catches up is a *cut*.
+// Between those the mirror now and then reads a *base*: all keys, each as it is at that moment. The pieces from a base's
+// first to any cut after its last give the group's state at that cut. So a base needs no history, and holds up no cut.
+//
+//	files.go      the names of folders and files
+//	frames.go     a piece in a file: its label, compression and encryption
+//	chain.go      reading frames, of which each must follow the last
+//	ledger.go     leases and producers, which come as differences
+//	follow.go     the mirror: what it asks for next, and what it makes of an epoch
+//	writer.go     appending, and going on after a restart
+//	upkeep.go     finding damage, and dropping old files
+//	moment.go     choosing a cut, and turning it into a backup's pages
+//	extras.go     audit trails and revocations
+//
+// Invariant: the last cut that is labelled restorable has an unbroken chain back to the start of a whole base.
+// Restored: the upkeep reads that chain again and again. If it is broken, whether by the disk or by this process's
+// memory, the mirror begins a base. Whoever restores trusts none of this, and checks everything.
+package mirror
