@@ -1,6 +1,7 @@
 # Prometheus alert rules. They expect one scrape job for each group, with a name that
 # starts with "keelhaul", and every replica's HTTP port as a target, at least once a minute.
 # A group's gateways need a job of their own, with a name that starts with "gateway".
+# So do mirrors, with one that starts with "mirror".
 # Keelhaul mends most damage itself, so only `page` needs anybody now.
 groups:
   - name: keelhaul
@@ -235,3 +236,22 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "The gateway {{ $labels.instance }} has damaged keys. Copy them again."
+
+      - alert: KeelhaulMirrorBehind
+        expr: up{job=~"mirror.*"} unless on (job, instance) keelhaul_mirror_lag_seconds < 30
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The mirror {{ $labels.instance }} is down, or has no recent cut. Its log says why."
+
+      - alert: KeelhaulMirrorHoldsLoss
+        expr: keelhaul_mirror_losses > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "The group may have lost data, which the mirror {{ $labels.instance }} still has. Restore it, or remove that folder."
+
+      - alert: KeelhaulMirrorBroken
+        expr: increase(keelhaul_mirror_damages_total[1h]) > 0 or increase(keelhaul_mirror_gaps_total[1h]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "The mirror {{ $labels.instance }} has a gap or a damaged file. `keelhaul mirror check` lists the times that it has."

@@ -304,3 +304,24 @@ tests:
           - { labels: '{alertname="KeelhaulGatewayDamagedKeys", job="gateways-north", instance="rotten"}', value: 1 }
           - { labels: '{alertname="KeelhaulGatewayNotServing", job="gateways-south", instance="cut"}', value: 1 }
           - { labels: '{alertname="KeelhaulNoGateway", job="gateways-south"}', value: 1 }
+
+  - name: a mirror that is down, behind, broken or holds a loss raises a ticket, and a short stall does not
+    interval: 1m
+    input_series:
+      - { series: 'up{job="mirrors", instance="sound"}', values: 1x20 }
+      - { series: 'keelhaul_mirror_lag_seconds{job="mirrors", instance="sound"}', values: 0.4x15 40 100 160 0.4 }
+      - { series: 'keelhaul_mirror_losses{job="mirrors", instance="sound"}', values: 0x20 }
+      - { series: 'keelhaul_mirror_gaps_total{job="mirrors", instance="sound"}', values: 1x20 }
+      - { series: 'up{job="mirrors", instance="down"}', values: 0x20 }
+      - { series: 'up{job="mirrors", instance="behind"}', values: 1x20 }
+      - { series: 'keelhaul_mirror_lag_seconds{job="mirrors", instance="behind"}', values: 0+60x20 }
+      - { series: 'keelhaul_mirror_losses{job="mirrors", instance="wiped"}', values: 0x10 1x10 }
+      - { series: 'keelhaul_mirror_damages_total{job="mirrors", instance="rotten"}', values: 0x10 1x10 }
+    promql_expr_test:
+      - eval_time: 18m
+        expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - { labels: '{alertname="KeelhaulMirrorBehind", instance="down"}', value: 1 }
+          - { labels: '{alertname="KeelhaulMirrorBehind", instance="behind"}', value: 1 }
+          - { labels: '{alertname="KeelhaulMirrorHoldsLoss", instance="wiped"}', value: 1 }
+          - { labels: '{alertname="KeelhaulMirrorBroken", instance="rotten"}', value: 1 }

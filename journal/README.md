@@ -121,6 +121,7 @@ below](#terms) at hand. Then, for the main ideas in half an hour:
 | [The state machine is made of parts that own their tables, and share one transaction](storage/split-the-state-machine-into-parts.md) | 292 methods became 36, with the same roots and charges. Only a salvage knows about guesses. |
 | [A backup pins nothing, and a restore is a reset](storage/backups-pin-nothing-and-a-restore-is-a-reset.md) | A backup that shows its last moment needs no snapshot. |
 | [A restore opens its epoch above the backup's, and checks the content first](storage/a-restore-opens-its-epoch-above-the-backups.md) | A backup from a group with fast clocks could not be restored anywhere. |
+| [A mirror is one chain of pieces, and its bases are read between its cuts](storage/a-mirror-is-a-chain-of-pieces.md) | It changes no format, and finds its own damage with no key. |
 | [A later format is never repaired: its version is under a keyed checksum](storage/never-repair-a-later-format.md) | A plain version field would let one flipped bit stop a replica for ever. |
 | [Format 2 opens in place, and nothing is converted](storage/format-2-opens-in-place.md) | Accepting both versions was not enough: a start would have rewritten all four slots of the mark at once. |
 | [A superseded checkpoint stays in the checkpoint store, and a file with its log keeps it there](storage/keep-a-superseded-checkpoint-in-place.md) | Four complete copies of the data had been deleted in favour of an empty state. |

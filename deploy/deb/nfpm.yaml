@@ -24,6 +24,7 @@ contents:
   - { src: keelhaul-gateway@.service, dst: /lib/systemd/system/keelhaul-gateway@.service }
   - { src: keelhaul-backup@.service, dst: /lib/systemd/system/keelhaul-backup@.service }
   - { src: keelhaul-backup@.timer, dst: /lib/systemd/system/keelhaul-backup@.timer }
+  - { src: keelhaul-mirror@.service, dst: /lib/systemd/system/keelhaul-mirror@.service }
   - { src: alerts.yml, dst: /usr/share/keelhaul/alerts.yml }
   - { src: completion.bash, dst: /usr/share/bash-completion/completions/keelhaul }
   - { src: completion.zsh, dst: /usr/share/zsh/vendor-completions/_keelhaul }

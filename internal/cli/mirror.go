@@ -67,11 +67,11 @@ It needs the right to read every key.`,
 		}
 		figures := new(mirror.Figures)
 		if address != "" {
-			stop, err := serveFigures(address, figures)
+			server, err := serveFigures(address, figures)
 			if err != nil {
 				return fmt.Errorf("--http: %w", err)
 			}
-			defer stop()
+			defer server.Close()
 		}
 		options.Log.Info("mirroring", "event", "start", "directory", options.Dir, "keep", options.Keep, "max_size", size(options.MaxBytes), "encrypted", len(encryptTo) > 0)
 		if err = mirror.Follow(r.ctx, options, figures); errors.Is(err, pb.Error_ERROR_MALFORMED) {
@@ -115,7 +115,7 @@ func roomIn(dir, maxSize string) (int64, error) {
 	return int64(min(system.Blocks*uint64(system.Bsize)/2, math.MaxInt64)), nil
 }
 
-func serveFigures(address string, f *mirror.Figures) (stop func() error, _ error) {
+func serveFigures(address string, f *mirror.Figures) (*http.Server, error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, err
@@ -139,7 +139,7 @@ func serveFigures(address string, f *mirror.Figures) (stop func() error, _ error
 	pages.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
 	server := &http.Server{Handler: pages, ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second}
 	go func() { _ = server.Serve(listener) }()
-	return server.Close, nil
+	return server, nil
 }
 
 func mirrorCheckCommand() *cobra.Command {

@@ -75,7 +75,8 @@ func (s *source) verify(r *run, again bool) (*backup.Verified, error) {
 		s.pages = moment.Pages(s.identities)
 		return interruptibly(r.ctx, func() (*backup.Verified, error) { return moment.Verify(s.identities) })
 	}
-	file, err := os.Stdin, error(nil)
+	var err error
+	file := os.Stdin
 	if s.path != "-" {
 		if file, err = os.Open(s.path); err != nil {
 			return nil, err

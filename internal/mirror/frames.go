@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"filippo.io/age"
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/snappy"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
@@ -23,7 +23,7 @@ import (
 )
 
 // A file is the title, and then frames. A frame is the size of its label (4 bytes, big-endian), the same with every bit
-// inverted, the label, the label's checksum, and the body. That is a wrapped piece, compressed with S2, and perhaps
+// inverted, the label, the label's checksum, and the body. That is a wrapped piece, compressed with Snappy, and perhaps
 // encrypted as an age file of its own. So a file that ends at any byte has all its whole frames, and is checked without a key.
 const (
 	titleStart = "keelhaul mirror "
@@ -52,7 +52,7 @@ func (f *frame) time() time.Time { return time.UnixMilli(f.Millis).UTC() }
 
 // newFrame fills in the rest of a label, and returns the bytes to write.
 func newFrame(label *pb.Label, wrapped []byte, recipients []age.Recipient) (_ *frame, encoded []byte, _ error) {
-	body := s2.Encode(nil, wrapped)
+	body := snappy.Encode(nil, wrapped)
 	if label.Recipients = hashOf(recipients); label.Recipients != 0 {
 		var sealed bytes.Buffer
 		to, err := age.Encrypt(&sealed, recipients...)
@@ -92,8 +92,8 @@ func (f *frame) open(identities []age.Identity) (*pb.Piece, error) {
 		}
 	}
 	var wrapped []byte
-	if size, err := s2.DecodedLen(body); err == nil && size <= largestPiece {
-		wrapped, _ = s2.Decode(nil, body)
+	if size, err := snappy.DecodedLen(body); err == nil && size <= largestPiece {
+		wrapped, _ = snappy.Decode(nil, body)
 	}
 	piece, err := kvapi.UnwrapPiece(wrapped)
 	if err != nil || !sameCursor(piece.From, f.From) || !sameCursor(piece.To, f.To) {

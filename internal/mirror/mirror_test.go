@@ -129,7 +129,8 @@ func TestDamageNeverGivesAWrongOrSilentlyOlderCut(t *testing.T) {
 		}
 		files, last, refused, offered := s.files(), must(s.read(latest)), 0, 0
 		for i := range 150 {
-			hit, undo := s.random.IntN(len(files)), func() {}
+			hit := s.random.IntN(len(files))
+			var undo func()
 			switch path := files[hit].path; {
 			case i%3 == 0 || hit == len(files)-1: // Nothing can tell that the very end is missing.
 				undo = edit(path, func(data []byte) []byte {
@@ -266,7 +267,7 @@ func TestOldFilesGoByAgeAndBySize(t *testing.T) {
 
 func TestAnEncryptedMirrorGoesOnWithoutThePrivateKey(t *testing.T) {
 	story(t, 1, func(t *testing.T, s *site) {
-		first, second := must(age.GenerateX25519Identity()), must(age.GenerateX25519Identity())
+		first, second := must(age.GenerateHybridIdentity()), must(age.GenerateHybridIdentity())
 		s.Recipients = []age.Recipient{first.Recipient()}
 		secret := []byte("a rare text, which no compression shortens")
 		s.do(&pb.Request{Op: &pb.Request_Put{Put: &pb.PutRequest{Key: secret, Value: secret}}})

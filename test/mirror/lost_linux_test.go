@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -132,7 +133,8 @@ type cut struct {
 }
 
 func cutIn(output string) (c cut) {
-	must(0, json.Unmarshal([]byte(output[strings.Index(output, "{"):]), &c))
+	_, object, _ := strings.Cut(output, "{") // after any warning
+	must(0, json.Unmarshal([]byte("{"+object), &c))
 	return c
 }
 
@@ -169,7 +171,7 @@ func (h *history) holdsPrefix(t *testing.T, c *client.Client, upTo client.Stamp)
 func TestALostGroupComesBackAsAPrefixOfItsHistory(t *testing.T) {
 	slow.Test(t)
 	binary, dir := must(cluster.Build(t.TempDir())), t.TempDir()
-	files, identity, private := filepath.Join(dir, "files"), filepath.Join(dir, "key"), must(age.GenerateX25519Identity())
+	files, identity, private := filepath.Join(dir, "files"), filepath.Join(dir, "key"), must(age.GenerateHybridIdentity())
 	must(0, os.WriteFile(identity, []byte(private.String()), 0o600))
 	north := start(t, binary, "")
 	north.run("cert", "issue", "mirror", "--read-all-keys", "--dir", north.Dir())
@@ -221,6 +223,13 @@ func TestALostGroupComesBackAsAPrefixOfItsHistory(t *testing.T) {
 		must(file.WriteAt([]byte{data[at(len(data))] ^ 4}, int64(at(len(data)))))
 	}
 
+	for i := range 30 { // for a base of several parts
+		var puts []client.Op
+		for j := range 100 {
+			puts = append(puts, client.Put(fmt.Sprint("bulk/", i, "/", j), []byte(strings.Repeat(rand.Text(), 40))))
+		}
+		north.await("a write", func() error { _, err := source.Do(t.Context(), client.Txn(puts...)); return err })
+	}
 	kill := startMirror()
 	lease := must(source.Do(t.Context(), client.GrantLease(time.Hour))).Lease
 	must(source.Do(t.Context(), client.Put("online/1", nil).WithLease(lease)))
@@ -297,5 +306,5 @@ func TestALostGroupComesBackAsAPrefixOfItsHistory(t *testing.T) {
 	if earlier.Before(early) || !earlier.Before(reached) {
 		t.Errorf("the cut is of %v, and not between %v and %v", earlier, early, reached)
 	}
-	h.holdsPrefix(t, target, earlier)
+	h.holdsPrefix(t, south.client(), earlier)
 }

@@ -30,7 +30,7 @@ func Recipients(given []string) (all []age.Recipient, _ error) {
 		if bytes.Contains(text, []byte("AGE-SECRET-KEY-")) {
 			return nil, fmt.Errorf(`%s has a private key; encrypt to its public key, which "age-keygen -y" prints`, one)
 		}
-		found, err := age.ParseRecipients(bytes.NewReader(trimLines(text)))
+		found, err := age.ParseRecipients(bytes.NewReader(trimLines(text))) //nolint:staticcheck // It also takes keys that are not post-quantum, the only ones that Debian's age-keygen makes.
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", one, err)
 		}
@@ -89,8 +89,8 @@ type decrypted struct{ io.Reader }
 
 func (d decrypted) Read(into []byte) (int, error) {
 	n, err := d.Reader.Read(into)
-	if err != nil && err != io.EOF { //nolint:errorlint // A wrapped EOF is a file that is cut short.
-		err = fmt.Errorf("%w: %v", ErrDamaged, err) //nolint:errorlint // Likewise.
+	if err != nil && err != io.EOF {
+		err = fmt.Errorf("%w: %v", ErrDamaged, err) //nolint:errorlint // A wrapped EOF would pass for the end of the file.
 	}
 	return n, err
 }
