@@ -72,8 +72,9 @@ It needs the right to read every key.`,
 				return fmt.Errorf("--http: %w", err)
 			}
 			defer server.Close()
+			address = server.Addr
 		}
-		options.Log.Info("mirroring", "event", "start", "directory", options.Dir, "keep", options.Keep, "max_size", size(options.MaxBytes), "encrypted", len(encryptTo) > 0)
+		options.Log.Info("mirroring", "event", "start", "directory", options.Dir, "keep", options.Keep, "max_size", size(options.MaxBytes), "encrypted", len(encryptTo) > 0, "http", address)
 		if err = mirror.Follow(r.ctx, options, figures); errors.Is(err, pb.Error_ERROR_MALFORMED) {
 			return errors.New("the group's program is too old to be mirrored; upgrade it")
 		}
@@ -137,7 +138,7 @@ func serveFigures(address string, f *mirror.Figures) (*http.Server, error) {
 	counter("damages_total", "Times that the files were found damaged.", &f.Damages)
 	pages := http.NewServeMux()
 	pages.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
-	server := &http.Server{Handler: pages, ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second}
+	server := &http.Server{Addr: listener.Addr().String(), Handler: pages, ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second}
 	go func() { _ = server.Serve(listener) }()
 	return server, nil
 }

@@ -46,7 +46,7 @@ func startMirror(t *testing.T, flags ...string) (catchUp func() string) {
 
 func TestAMirrorIsRestoredAtATime(t *testing.T) {
 	writeKeys(t)
-	startGroup(t)
+	g := startGroup(t)
 	expect(t, "restore .", "error: . has no files of a mirror")
 	expect(t, "mirror files --max-size much", "error: --max-size.*")
 	expect(t, "mirror files --encrypt-to key", "error: .*has a private key.*")
@@ -62,8 +62,9 @@ func TestAMirrorIsRestoredAtATime(t *testing.T) {
 	expect(t, "restore files --replace --identity key --at 1h", "error: the first time that can be had .*")
 	expect(t, "restore files --identity key", "error: the group has 1 keys.*--replace")
 	expect(t, "restore files --identity key --prefix a --dry-run --at "+first, "change a\nwould .*")
-	expect(t, "restore files --identity key --replace --at "+first, "restored 1 keys.*")
+	expect(t, "restore files --identity key --replace --prefix a --at "+first, "created 0 keys, changed 1.*")
 	expect(t, "get a", "first")
+	g.NewEpoch(true)
 	catchUp()
 	expect(t, "restore files --identity key --replace", "error: .*which side.*before the loss: 1 keys.*after it: 1 keys.*")
 }
@@ -91,6 +92,6 @@ func TestABackupIsEncrypted(t *testing.T) {
 	packer.Close()
 	os.WriteFile("b", packed.Bytes(), 0o600)
 	expect(t, "del a", "1")
-	expect(t, "restore b --identity other --identity key", "restored 1 keys.*")
+	expect(t, "restore b --identity other --identity key --prefix a", "created 1 keys.*")
 	expect(t, "get a", "confidential")
 }

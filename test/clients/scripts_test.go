@@ -31,7 +31,9 @@ func TestPrometheus(t *testing.T) {
 	gateway, err := g.StartGateway("gw1")
 	check(t, err)
 	check(t, gateway.AwaitServing(patience))
-	ports := []string{gateway.HTTP}
+	mirror := start(t, exec.Command(binary, "mirror", t.TempDir(), "--endpoints", strings.Join(g.Endpoints(), ","), "--http", "127.0.0.1:0"))
+	mirror.awaitSaying(t, "event=start")
+	ports := []string{gateway.HTTP, regexp.MustCompile(`http=(\S+)`).FindStringSubmatch(mirror.said())[1]}
 	for seat := range replicas {
 		ports = append(ports, g.Replica(seat).Listen.HTTP)
 	}
@@ -49,7 +51,7 @@ func TestPrometheus(t *testing.T) {
 	check(t, err)
 	for _, match := range regexp.MustCompile(`[ (]((?:keelhaul|process)_\w+)`).FindAllStringSubmatch(string(rules), -1) {
 		if !strings.Contains(pages.String(), "# TYPE "+match[1]+" ") {
-			t.Errorf("an alert uses %s, which no replica or gateway has", match[1])
+			t.Errorf("an alert uses %s, which no replica, gateway or mirror has", match[1])
 		}
 	}
 }

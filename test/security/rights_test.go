@@ -279,6 +279,7 @@ func (s *scene) maintenance(t *testing.T) {
 		"hash of kv":  errorOf(api.HashKV(ctx, &pb.HashKVRequest{})),
 		"defragment":  errorOf(api.Defragment(ctx, &pb.DefragmentRequest{})),
 		"snapshot":    errorOf(must(api.Snapshot(ctx, &pb.SnapshotRequest{})).Recv()),
+		"mirror":      s.do(s.alice, &v1.Request{Op: &v1.Request_Mirror{Mirror: &v1.MirrorRequest{}}}).Err(),
 		"backup":      s.do(s.alice, &v1.Request{Op: &v1.Request_Backup{Backup: &v1.BackupRequest{}}}).Err(),
 		"restore":     s.do(s.alice, &v1.Request{Op: &v1.Request_Restore{Restore: &v1.RestoreRequest{Id: 1, Step: &v1.RestoreRequest_Begin{Begin: &v1.Summary{}}}}}).Err(),
 		"revocations": errorOf(v1.NewKeelhaulClient(conn).Revoke(ctx, &v1.Revocations{})),
