@@ -31,7 +31,7 @@ func TestPrometheus(t *testing.T) {
 	gateway, err := g.StartGateway("gw1")
 	check(t, err)
 	check(t, gateway.AwaitServing(patience))
-	mirror := start(t, exec.Command(binary, "mirror", t.TempDir(), "--endpoints", strings.Join(g.Endpoints(), ","), "--http", "127.0.0.1:0"))
+	mirror := start(t, exec.Command(keelhaul, "mirror", t.TempDir(), "--endpoints", strings.Join(g.Endpoints(), ","), "--http", "127.0.0.1:0"))
 	mirror.awaitSaying(t, "event=start")
 	ports := []string{gateway.HTTP, regexp.MustCompile(`http=(\S+)`).FindStringSubmatch(mirror.said())[1]}
 	for seat := range replicas {
