@@ -262,6 +262,7 @@ func TestALostGroupComesBackAsAPrefixOfItsHistory(t *testing.T) {
 	north.run("cert", "revoke", "thief", "--dir", north.Dir())
 	early := catchUp()
 	earlyTime := time.Now()
+	catchUp() // The last frame will be damaged, and must not be the first after that time.
 	reached := catchUp()
 
 	for seat := range 3 {
