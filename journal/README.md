@@ -262,6 +262,7 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [A straggler's batch is fetched at once, and the leader does not hold it back](speed/fetch-a-stragglers-batch-at-once.md) | Lost packets do more harm than a cut. Two of three remedies were removed again. |
 | [Stragglers get no batches while requests take twice as long as usual](speed/stragglers-get-no-batches-in-trouble.md) | A fixed limit would starve a distant replica. |
 | [A straggler's successor is chosen by a longer record, and may give way at once](speed/choose-a-successor-by-its-record.md) | A lossy link is prompt most of the time. Three other remedies were not kept. |
+| [A connection that loses packets asks for BBR and for quick resends](speed/a-lossy-connection-asks-for-bbr.md) | Either alone is not enough. |
 
 ## Testing and measuring
 

@@ -41,6 +41,7 @@ type conversation struct {
 	socket  *poll.Conn
 	secure  *tls.Conn
 	frames  frameReader
+	losses  lossWatch
 	revoked func() bool
 	hangUp  context.CancelCauseFunc
 	// silence is how many pings have been due since this end last read anything, and spoke is set if it has sent a frame since the last.
@@ -54,6 +55,7 @@ func (n *Network) dials(l *link) bool { return l.lane != Control || n.config.Sea
 // converse hands a connection over to Send and Poll, and watches over it until it fails.
 func (n *Network) converse(ctx context.Context, l *link, socket *poll.Conn, secure *tls.Conn, revoked func() bool) error {
 	c := &conversation{link: l, socket: socket, secure: secure, frames: frameReader{inflow: &l.inflow}, revoked: revoked}
+	c.losses.socket = &tuned{control: socket.Control}
 	if tcp, ok := socket.Conn.(*net.TCPConn); ok {
 		limitWaiting(tcp)
 		_ = tcp.SetLinger(0) // if this fails, stale frames are sent
@@ -132,6 +134,7 @@ func (all *control) write(c *conversation, frame []byte) bool {
 		return false
 	}
 	c.spoke = true
+	c.losses.wrote()
 	all.record = append(withSum(frame).appendHeader(all.record[:0]), frame...)
 	var err error
 	for rest, flushed := all.record, time.Now(); len(rest) > 0 && err == nil; rest = rest[min(len(rest), unsentBytes):] {

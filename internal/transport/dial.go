@@ -161,6 +161,11 @@ func (n *Network) pump(ctx context.Context, l *link, secure *tls.Conn, socket *c
 	plain := bufio.NewWriterSize(secure, largestTLSRecord)
 	ping := time.NewTicker(2 * pingInterval) // three such lanes to each peer would be a fifth of an idle link's bytes
 	defer ping.Stop()
+	kernel, err := socket.Conn.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return err
+	}
+	losses := lossWatch{socket: &tuned{control: kernel.Control}}
 	var batch []summed
 	for {
 		select {
@@ -182,6 +187,7 @@ func (n *Network) pump(ctx context.Context, l *link, secure *tls.Conn, socket *c
 			return err
 		}
 		l.written()
+		losses.wrote()
 	}
 }
 

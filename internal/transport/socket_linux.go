@@ -35,3 +35,35 @@ func measurePath(connection net.Conn) (p path, known bool) {
 	})
 	return p, known
 }
+
+// These are the least times after which TCP sends a packet again.
+const usualResend, lossyResend = 200 * time.Millisecond, 20 * time.Millisecond
+
+// tuned is a [kernelSocket]. Control calls a function with the descriptor, unless that is closed.
+type tuned struct {
+	control func(func(fd uintptr)) error
+	// usual is the congestion control that BBR has replaced.
+	usual string
+}
+
+func (t *tuned) packets() (sent, resent uint32) {
+	_ = t.control(func(fd uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			sent, resent = info.Data_segs_out, info.Total_retrans
+		}
+	})
+	return sent, resent
+}
+
+// bearLoss needs Linux 6.15 for the shorter wait. BBR must be loaded, and allowed to this process.
+func (t *tuned) bearLoss(lossy bool) {
+	_ = t.control(func(fd uintptr) {
+		congestion, resend := t.usual, usualResend
+		if lossy {
+			t.usual, _ = unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+			congestion, resend = "bbr", lossyResend
+		}
+		_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, congestion)
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(resend.Microseconds()))
+	})
+}

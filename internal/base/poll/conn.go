@@ -93,6 +93,15 @@ func (c *Conn) Unread() (size int, known bool) {
 	return size, err == nil && !c.hungUp
 }
 
+// Control calls a function with the descriptor of a connection that is in a set, if it has one.
+func (c *Conn) Control(use func(fd uintptr)) error {
+	real, ok := c.driver.(interface{ control(func(fd uintptr)) error })
+	if !ok {
+		return errors.ErrUnsupported
+	}
+	return real.control(use)
+}
+
 // Quiet reports whether the connection is open, and has nothing for Fill.
 func (c *Conn) Quiet() bool {
 	c.mutex.Lock()

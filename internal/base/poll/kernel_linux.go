@@ -191,6 +191,14 @@ func (s *socket) unread() (int, error) {
 	return int(size), err
 }
 
+func (s *socket) control(use func(fd uintptr)) error {
+	if !s.sound() {
+		return errDamaged
+	}
+	use(uintptr(s.fd))
+	return nil
+}
+
 func (s *socket) release() {
 	if s.sound() {
 		s.kernel.drop(s.fd)
