@@ -46,6 +46,7 @@ func (n *Node) propose(ticked bool) {
 	if n.leadership.roomForBatches(env, &n.applier, e) && n.inbox.unordered(env, &n.peers, tip) {
 		bodies = n.inbox.order(env, e)
 	}
+	e.Format7 = len(bodies) > 0
 	n.leadership.markQueued(env, &n.peers, &n.applier, e)
 	if ticked {
 		admit(env, &n.peers, e)

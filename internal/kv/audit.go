@@ -86,18 +86,33 @@ func (a *auditor) admits(key []byte) bool {
 	return true
 }
 
-// admitsRevocation is admits for all the keys of a lease at once: a later slice would be too late to ask who revoked it.
-// An approximate replay finds keys that have left the lease. It may go by the others alone, since it stops at any ending.
-func (a *auditor) admitsRevocation(lease int64) bool {
-	holdsKeys := func(t *pb.AuditTrail) bool {
-		from := append(attachments.append(nil, lease), t.Prefix...)
-		return isRecording(t) && a.holdsRows(span{from, afterPrefix(from)})
-	}
+// admitsAll is admits for all the keys of a lease or a range at once: a later slice would be too late to ask who deleted them.
+// under returns the rows of those that have a prefix. An approximate replay finds keys that have left a lease. It may go by the
+// others alone, since it stops at any ending.
+func (a *auditor) admitsAll(under func(prefix []byte) span) bool {
+	holdsKeys := func(t *pb.AuditTrail) bool { return isRecording(t) && a.holdsRows(under(t.Prefix)) }
 	if a.label == nil && a.meta.audited && slices.ContainsFunc(a.trails().Trails, holdsKeys) && !a.approximate() {
 		a.fail(pb.Error_ERROR_UNLABELLED)
 		return false
 	}
 	return true
+}
+
+// cause is for an ending that the current request begins.
+func (a *auditor) cause() *cause {
+	c := &cause{kind: a.request.deletion, name: a.label.GetName(), address: a.label.GetAddress()}
+	if a.slicing {
+		c.millis, c.earlier = a.label.GetMillis(), a.label.GetEarlier()
+	}
+	return c
+}
+
+// relabel makes a later slice's record tell of the request that began the ending. That applied no later than the slice.
+func (c *cause) relabel(r *pb.AuditRecord) {
+	l := r.Label
+	if r.Kind, l.Name, l.Address = c.kind, c.name, c.address; c.millis != 0 && c.millis < l.Millis {
+		l.Millis, l.Earlier, l.Later = c.millis, c.earlier, l.Latest()-c.millis
+	}
 }
 
 // record takes the changes of the revision that has just been made.
@@ -119,8 +134,8 @@ func (a *auditor) appendChanges(changes []Change) {
 			r.Kind, r.Lease = a.request.deletion, before.Lease
 		}
 		if e := a.request.ending; e != nil {
-			if r.Index = uint64(e.next.Revision); e.cause != nil {
-				r.Kind, r.Label.Name, r.Label.Address = e.cause.kind, e.cause.name, e.cause.address
+			if r.Index = uint64(e.next.Revision); e.cause != nil && e.next.Step > 0 {
+				e.cause.relabel(r)
 			}
 		}
 		if a.approximate() && hasNoValue(&before) {
@@ -168,6 +183,8 @@ func (a *auditor) set(r *pb.AuditSetRequest) *pb.AuditTrails {
 		a.fail(pb.Error_ERROR_INVALID_AUDIT)
 	case a.label == nil:
 		a.fail(pb.Error_ERROR_UNLABELLED)
+	case a.slicing && a.hasUnswept(r.Prefix): // which were deleted under the trail as it is
+		a.fail(pb.Error_ERROR_BUSY)
 	}
 	if a.requireExact(); a.failed() || a.abandoned() {
 		return nil
@@ -191,6 +208,15 @@ func (a *auditor) set(r *pb.AuditSetRequest) *pb.AuditTrails {
 	}
 	a.save()
 	return a.loaded
+}
+
+func (a *auditor) hasUnswept(prefix []byte) bool {
+	end := afterPrefix(prefix)
+	if end == nil {
+		end = []byte{0}
+	}
+	_, unswept := a.endings.firstUnswept(0, prefix, end, nil)
+	return len(unswept) > 0
 }
 
 // recording returns the requests that would start the trails that are recording.

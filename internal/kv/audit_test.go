@@ -196,7 +196,7 @@ func (g group) voteOnTrails(rounds int) int {
 		votes = nil
 		for seat, r := range g {
 			if vote, _, _ := r.Propose(seat, Settings{}); vote != nil {
-				votes = append(votes, Batch{seat, vote})
+				votes = append(votes, Batch{Seat: seat, Data: vote})
 			}
 		}
 		g.apply(votes...)

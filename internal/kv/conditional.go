@@ -107,10 +107,12 @@ func (o *operations) isLive(key []byte) bool {
 }
 
 func (o *operations) run(r *pb.TxnRequest, response *pb.TxnResponse) {
-	for i, op := range branch(r, response) {
+	ops, continues := branch(r, response), o.request.continues
+	for i, op := range ops {
 		if !o.withinLimit() {
 			return
 		}
+		o.request.continues = continues || i < len(ops)-1
 		result := response.Results[i]
 		switch op := op.Op.(type) {
 		case *pb.Op_Range:

@@ -237,7 +237,10 @@ func TestOrdinaryRemovalsTakeOneRevision(t *testing.T) {
 			r := newRigWithChunks(t, limits, 0)
 			r.must(grant(1, 60))
 			r.fill(shape.count, onLease(1, shape.size))
-			if index := r.Index(); r.must(removal).Header.Index != index+1 || r.totals().Keys != 0 {
+			r.TakeFormat7()
+			index, got := r.Index(), r.do(removal)
+			r.expect(countLeased, "of 0")
+			if r.sweepAll(); got.Header.Index != index+1 || r.Index() != index+1 || r.totals().Keys != 0 {
 				t.Errorf("%v of %v left %v", removal, shape, r.totals())
 			}
 		}

@@ -8,9 +8,9 @@ import (
 // count returns how many keys a range has without visiting them, if it can.
 //
 // Only a read may, since replicas differ in when they can, and a write's charges decide its outcome. Nor can it while
-// the store has keys that no request sees.
+// the range may have keys that no request sees.
 func (k *recordKeeper) count(r *pb.RangeRequest) (keys int64, known bool) {
-	if !k.reading || k.meta.sweeping || len(r.RangeEnd) == 0 {
+	if !k.reading || len(r.RangeEnd) == 0 || k.endings.mayHide(r.Key, r.RangeEnd) {
 		return 0, false
 	}
 	s := records.between(r.Key, r.RangeEnd)

@@ -40,7 +40,7 @@
 //	graceKeeper      forgotten.go            how long a lock must wait after a loss
 //	epochKeeper      epochs.go               the records of epochs
 //	historyKeeper    history.go, past.go     past revisions; overtaken.go keeps what a backup needs of them
-//	endingKeeper     endings.go              the one revision of a lease whose keys take many entries to delete
+//	endingKeeper     endings.go              the one revision of a lease or a range whose keys take many entries to delete
 //	auditor          audit*.go               who changed the keys of some prefixes, and when
 //	leaseKeeper      lease.go                granting and renewing leases
 //	recordKeeper     records.go, queued.go   keys: changing one, committing and rolling back; count.go counts them
@@ -49,7 +49,7 @@
 //	sessionKeeper    session.go, evict.go    applying a retried write once
 //	producerKeeper   producer*.go            the same, for a client that numbers its writes across its own restarts
 //	budgeter         budget.go               each client's share of time and history
-//	reaper           reaper.go               ending a lease, with its keys
+//	reaper           reaper.go, slices.go    ending a lease, and sweeping the keys of endings
 //	leaseWatch       lease_watch.go          this replica's votes to end them; timers.go, claims.go and pace.go time those
 //	groupKeeper      settings.go             settings, and the signed records of members.go and revocations.go
 //	backupReader     backup*.go              the whole state, a page at a time; and its changes, for a mirror

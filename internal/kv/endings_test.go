@@ -37,7 +37,11 @@ func TestALargeLeaseEndsInOneRevision(t *testing.T) {
 	if err != nil || len(changes.Events) > 0 || changes.First != changes.Last+1 || r.totals().Keys < 5000 {
 		t.Fatalf("watchers were given %d events, and %v is left", len(changes.Events), r.totals())
 	}
-	r.expect(put("1/0009999", ""), "BUSY")
+	earlier := batchOf(put("1/0009999", ""))
+	earlier.Unsliced = true
+	if got := r.open(r.Apply([]Batch{earlier}, 0).Responses[0][0], encoded(put("1/0009999", ""))); show(got) != "BUSY" {
+		t.Fatal("in an earlier program's log, a put of an unswept key got", got)
+	}
 	r.expect(grant(1, 5), "BUSY")
 	r.expect(backupOf(new(pb.BackupRequest)), "BUSY")
 	for range 1000 {
@@ -77,8 +81,8 @@ func TestTheTrailNamesWhoeverBeganAnEnding(t *testing.T) {
 		begin, slice func(rig)
 		want         string
 	}{
-		"revoked, and swept by votes":     {byAnn, rig.sweepOnce, "revoke ann@30"},
-		"revoked, and revoked by another": {byAnn, byBob, "revoke ann@30"},
+		"revoked, and swept by votes":     {byAnn, rig.sweepOnce, "revoke ann@20"},
+		"revoked, and revoked by another": {byAnn, byBob, "revoke ann@20"},
 		"expired, and revoked too late":   {expire, byBob, "expire @30"},
 		"begun by an earlier program":     {inFormat6, rig.sweepOnce, "expire @30"},
 	} {
@@ -113,7 +117,7 @@ func (r rig) events(next *int64) (lines []string) {
 			return lines
 		}
 		*next = page.NextRevision
-		for _, event := range page.Events {
+		for _, event := range inKeyOrder(page.Events) {
 			lines = append(lines, fmt.Sprint(event))
 		}
 	}

@@ -14,6 +14,9 @@ type Batch struct {
 	// Data is made by AppendRequest, Tick, Claim or Propose. The concatenation of two such values
 	// is also valid, and so is what Pack makes of one.
 	Data []byte
+	// Unsliced marks a batch of an earlier program's log, which must do again what it did: delete a range at once, and
+	// as much of a lease as a request may, and refuse a write of an unswept key.
+	Unsliced bool
 }
 
 // apply executes an entry: its requests, and then the upkeep that they leave.
@@ -61,6 +64,7 @@ func (m *Machine) apply(batches []Batch, keepSeat int, queued bool) (outcome Out
 
 func (m *Machine) applyBatch(batch Batch, keep bool) (responses [][]byte) {
 	var ends []int
+	m.tx.slicing = !batch.Unsliced
 	buffer := reuse(m.responseBuffer)
 	batch.Data, m.unpacked = Unpack(m.unpacked, batch.Data)
 	for author, wrapped := range Requests(batch.Data) {

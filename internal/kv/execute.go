@@ -81,6 +81,7 @@ func (m *Machine) admit(r *pb.Request, wrapped []byte, author Author, read bool)
 // execute runs a valid request. The response lasts until the next one starts.
 func (m *Machine) execute(r *pb.Request) *pb.Response {
 	tx := m.tx
+	m.reaper.makeWay(r)
 	tx.startRequest()
 	tx.request.inSession, tx.response = needsSession(r), pb.Response{}
 	response := &tx.response

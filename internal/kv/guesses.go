@@ -23,7 +23,7 @@ func (s *salvage) put(r *pb.PutRequest) *pb.PutResponse {
 func (s *salvage) add(r *pb.AddRequest) *pb.AddResponse {
 	guesses := s.store.Guesses()
 	before := s.keys.latest(r.Key)
-	s.endings.awaitSweep(before.Lease)
+	s.keys.awaitSweep(r.Key, &before)
 	if s.touchedLoss(guesses) && !s.knowsValue(&before) && !isRecording(s.audit.trailOf(r.Key)) {
 		if accepted, ok := s.suppose(); ok {
 			return s.addToLostValue(guesses, r.Key, before, accepted)
@@ -86,7 +86,7 @@ func (s *salvage) deleteRange(r *pb.DeleteRangeRequest) *pb.DeleteRangeResponse 
 func (s *salvage) sweep(id int64, key []byte) (swept bool) {
 	guesses := s.store.Guesses()
 	found, lost := s.find(key)
-	if !s.reaper.hasRoomFor(key, &found) {
+	if !s.hasRoomFor(key, &found) {
 		return false
 	}
 	unchanged := lost && hasNoValue(&found) // since it was attached

@@ -87,6 +87,9 @@ func (k *recordKeeper) orCurrent(key, row []byte) Record {
 func (k *restoreKeeper) deposeForgotten() {
 	first := map[string]int64{} // the lowest create revision in each queue
 	for stored := range k.keysOf(attachments.all(), isPlace) {
+		if k.endings.wentWithRange(stored[1+8:]) {
+			continue
+		}
 		name, _, _ := queueOf(stored)
 		created := k.keys.current(stored[1+8:]).Created
 		first[string(name)] = min(cmp.Or(first[string(name)], math.MaxInt64), cmp.Or(created, math.MaxInt64))

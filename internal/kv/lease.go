@@ -170,6 +170,9 @@ func (k *leaseKeeper) timeToLive(r *pb.LeaseTimeToLiveRequest) *pb.LeaseTimeToLi
 		attached := attachments.under(r.Id)
 		k.scan(attached, func(stored, _ []byte) bool {
 			key := bytes.TrimPrefix(stored, attached.from)
+			if k.endings.wentWithRange(key) {
+				return k.withinLimit()
+			}
 			response.Keys = append(response.Keys, k.keep(key))
 			return k.reserve(len(key))
 		})

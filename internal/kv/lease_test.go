@@ -62,7 +62,7 @@ func (g group) apply(batches ...Batch) {
 func (g group) tick() (batches []Batch) {
 	for seat, r := range g {
 		if votes := r.Tick(tick); votes != nil {
-			batches = append(batches, Batch{seat, votes})
+			batches = append(batches, Batch{Seat: seat, Data: votes})
 		}
 	}
 	return batches
@@ -72,7 +72,7 @@ func (g group) tick() (batches []Batch) {
 func (g group) claim() (batches []Batch) {
 	for seat, r := range g {
 		if claim := r.Claim(); claim != nil {
-			batches = append(batches, Batch{seat, claim})
+			batches = append(batches, Batch{Seat: seat, Data: claim})
 		}
 	}
 	return batches

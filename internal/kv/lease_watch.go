@@ -13,6 +13,7 @@ type leaseWatch struct {
 	spells  *spellKeeper
 	cohorts *cohortKeeper
 	graces  *graceKeeper
+	endings *endingKeeper
 	audit   *auditor
 	leases  *leaseKeeper
 }
@@ -38,7 +39,7 @@ func (w *leaseWatch) count(counted time.Duration) (data []byte) {
 	sweeps := max(sweepsPerTick, int(min(max(w.meta.leases, 0), w.limits.Leases)/sweepTicks))
 	w.sweepLeases(sweeps, list)
 	w.auditTimers(sweeps / sweepsPerAudit)
-	votes := w.dueVotes()
+	votes := append(w.dueVotes(), w.endings.voteToSweep()...)
 	if len(votes) == 0 {
 		return nil
 	}

@@ -33,6 +33,8 @@ type Limits struct {
 	// ShareWork and ShareBytes are what one entry may spend before its further
 	// requests are rationed. Default 8 million and 16 MiB.
 	ShareWork, ShareBytes int64
+	// SliceBytes bounds one slice of a large deletion: see slices.go. Default 4 MiB, which is some 3,000 small keys.
+	SliceBytes int64
 	// One tick's reads may together spend ShareWork and readBytes, which is 24 MiB
 	// unless ShareBytes is set, and then the same.
 	readBytes int64
@@ -52,6 +54,7 @@ func (l Limits) orDefaults() Limits {
 		Work:          cmp.Or(l.Work, 32_000_000),
 		ShareWork:     cmp.Or(l.ShareWork, 8_000_000),
 		ShareBytes:    cmp.Or(l.ShareBytes, 16<<20),
+		SliceBytes:    cmp.Or(l.SliceBytes, 4<<20),
 		readBytes:     cmp.Or(l.ShareBytes, 24<<20),
 		chunks:        cmp.Or(l.chunks, merkle.MaxChunks/16*15),
 	}

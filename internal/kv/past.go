@@ -45,7 +45,7 @@ func (k *recordKeeper) eachPast(key, end []byte, revision int64, onlyCounting fu
 		if livedThen := found.Live() && found.Created <= revision; !livedThen || !onlyCounting() {
 			found = k.history.rewind(found, revision)
 		}
-		going = k.withinLimit() && (!k.endings.liveAt(&found, revision) || visit(stored[1:], found))
+		going = k.withinLimit() && (!k.endings.liveAt(stored[1:], &found, revision) || visit(stored[1:], found))
 		return going
 	}
 	// The next tombstone is remembered, so that a gap without one costs nothing.

@@ -27,8 +27,8 @@ func (p *reaper) begin() { p.expiryWork, p.lateWork = 0, 0 }
 
 // revoke ends a lease, and reports whether all of its keys are gone.
 //
-// A lease must be able to end however many keys it has. So revoke deletes as many as one
-// request may, which is nearly always all. If some remain, the lease stays with a TTL of
+// A lease must be able to end however many keys it has. So revoke deletes a few slices
+// of them, which is nearly always all. If some remain, the lease stays with a TTL of
 // zero: clients no longer find it, and it runs out again at once, a slice of keys each time. See endings.go.
 func (p *reaper) revoke(id int64) (finished bool) {
 	l, found := p.leases.find(id)
@@ -40,13 +40,18 @@ func (p *reaper) revoke(id int64) (finished bool) {
 		p.fail(pb.Error_ERROR_DENIED)
 		return false
 	}
+	attachedUnder := func(prefix []byte) span {
+		return attachments.under(id).within(append(attachments.append(nil, id), prefix...))
+	}
 	begins := l.ttl > 0 && p.meta.format7
-	if begins && p.request.deletion == pb.AuditKind_AUDIT_KIND_REVOKE && !p.audit.admitsRevocation(id) {
+	if begins && p.request.deletion == pb.AuditKind_AUDIT_KIND_REVOKE && !p.audit.admitsAll(attachedUnder) {
 		return false
 	}
 	p.request.maxWork = min(p.request.maxWork, p.limits.maxWorkFor(l.owner.Limited()))
 	if l.ttl == 0 {
 		p.request.maxWork = min(p.request.maxWork, p.limits.sliceWork())
+	} else {
+		p.request.maxSlice *= wholeSlices
 	}
 	p.request.ending = p.endings.of(id)
 	finished = p.removeAttached(id)
@@ -55,7 +60,7 @@ func (p *reaper) revoke(id int64) (finished bool) {
 	} else if !finished && len(p.request.pending) > 0 && p.meta.format5 {
 		p.request.ending = &ending{lease: id, next: p.firstMoment()}
 		if begins {
-			p.request.ending.cause = &cause{p.request.deletion, p.audit.label.GetName(), p.audit.label.GetAddress()}
+			p.request.ending.cause = p.audit.cause()
 		}
 	}
 	switch {
@@ -63,6 +68,8 @@ func (p *reaper) revoke(id int64) (finished bool) {
 		p.fail(pb.Error_ERROR_BUSY)
 	case finished:
 		p.leases.remove(id, l)
+	case p.request.ending == nil && p.slicing && len(p.request.pending) == 0 && p.request.sweptKeys > 0:
+		p.fail(pb.Error_ERROR_BUSY) // it has met only keys that went with a range, and an ending must begin with a deletion
 	case p.rationing && l.ttl > 0:
 		p.fail(pb.Error_ERROR_BUSY) // with a whole request's limits it may end at once
 	default:
@@ -94,11 +101,11 @@ func (p *reaper) mayWriteAttached(id int64) bool {
 // removeAttached deletes a lease's keys until the request reaches a limit, and reports whether none is left.
 func (p *reaper) removeAttached(id int64) (finished bool) {
 	attached := attachments.under(id)
-	var size int64
+	var keys, size int64
 	p.scan(attached, func(stored, _ []byte) bool {
 		key := bytes.TrimPrefix(stored, attached.from)
-		p.aside(1, func() { size += changeSize(key, p.keys.current(key).Encoded, nil) })
-		return size < p.roomForChanges() && p.requestWork() < p.request.maxWork/4
+		p.aside(1, func() { keys, size = keys+1, size+changeSize(key, p.keys.current(key).Encoded, nil) })
+		return size < p.roomForChanges() && p.requestWork() < p.request.maxWork/4 && !p.fillsSlice(keys, size)
 	})
 	p.expectChanges(min(size, p.roomForChanges()))
 	for stored := range p.keysOf(attached, nil) {
@@ -111,10 +118,14 @@ func (p *reaper) removeAttached(id int64) (finished bool) {
 
 // sweep deletes one key of a lease, if the request has room for it.
 func (p *reaper) sweep(id int64, key []byte) (swept bool) {
-	if p.salvage != nil {
+	var found Record
+	switch {
+	case p.endings.wentWithRange(key):
+	case p.salvage != nil:
 		return p.salvage.sweep(id, key)
+	default:
+		found = p.keys.current(key)
 	}
-	found := p.keys.current(key)
 	if !p.hasRoomFor(key, &found) {
 		return false
 	}
@@ -126,19 +137,6 @@ func (p *reaper) sweep(id int64, key []byte) (swept bool) {
 	return true
 }
 
-// hasRoomFor lets a request delete its first key whatever work that takes.
-func (p *reaper) hasRoomFor(key []byte, found *Record) bool {
-	switch {
-	case changeSize(key, found.Encoded, nil) > p.roomForChanges():
-		p.onBytesDecided()
-		return false
-	case p.requestWork() > p.request.maxWork:
-		p.workDecided = true
-		return len(p.request.pending) == 0
-	}
-	return true
-}
-
 // countVotes ends each lease whose latest renewal a majority has now timed out,
 // in a revision of its own.
 func (p *reaper) countVotes(r *pb.ExpiryVotes, seat int) {
@@ -146,6 +144,10 @@ func (p *reaper) countVotes(r *pb.ExpiryVotes, seat int) {
 		return
 	}
 	for _, vote := range r.Votes {
+		if vote.Id == RestoreLease && p.meta.restoring == 0 && p.slicing {
+			p.countSweepVote(vote)
+			continue
+		}
 		l, found := p.leases.find(vote.Id)
 		if !found || uint64(l.renewal) != vote.Renewal || p.meta.restoring != 0 && vote.Id != RestoreLease {
 			continue
@@ -189,11 +191,7 @@ func (p *reaper) expire(id int64, l lease) bool {
 	p.ration(nil)
 	p.request.deletion = pb.AuditKind_AUDIT_KIND_EXPIRE
 	p.revoke(id)
-	if p.failed() {
-		p.keys.rollBack()
-	} else {
-		p.keys.commit()
-	}
+	p.endSlice()
 	if p.expiryWork += p.requestWork(); late && owner == 0 {
 		p.lateWork += p.requestWork()
 	}
@@ -206,22 +204,4 @@ func (p *reaper) hasRationLeft(owner Owner) bool {
 		return p.lateWork <= p.limits.sliceWork()
 	}
 	return p.budget.spending.byOwner[owner].work <= allowanceWork
-}
-
-// finishEndings drops the leases that have ended, and their keys, with no history.
-func (p *reaper) finishEndings() {
-	for _, e := range p.endings.load() {
-		attached := attachments.under(e.lease)
-		for stored := range p.keysOf(attached, nil) {
-			key := bytes.TrimPrefix(stored, attached.from)
-			if found := p.keys.current(key); found.Lease == e.lease {
-				p.keys.replace(key, &found, new(Record))
-			}
-		}
-		if l, found := p.leases.find(e.lease); found {
-			p.leases.remove(e.lease, l)
-		}
-		p.endings.remove(e.lease)
-	}
-	p.meta.sweeping = false
 }

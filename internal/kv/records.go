@@ -42,14 +42,14 @@ func (k *recordKeeper) eachCurrent(key, end []byte, visit visitor) {
 		return
 	}
 	if len(end) == 0 {
-		if found := k.current(key); k.endings.liveAt(&found, k.meta.index) {
+		if found := k.current(key); k.endings.liveAt(key, &found, k.meta.index) {
 			visit(key, found)
 		}
 		return
 	}
 	k.scan(records.between(key, end), func(stored, encoded []byte) bool {
 		found := DecodeRecord(encoded)
-		return k.withinLimit() && (!k.endings.liveAt(&found, k.meta.index) || visit(stored[1:], found))
+		return k.withinLimit() && (!k.endings.liveAt(stored[1:], &found, k.meta.index) || visit(stored[1:], found))
 	})
 }
 

@@ -42,7 +42,6 @@ type salvage struct {
 	audit      *auditor
 	keys       *recordKeeper
 	operations *operations
-	reaper     *reaper
 
 	// answers is nil outside a trial: see trials.go.
 	answers *answers

@@ -10,7 +10,7 @@ import (
 func (r rig) vote(quotas ...int64) (votes int) {
 	for seat, quota := range quotas {
 		if data, _, _ := r.Propose(seat, Settings{QuotaBytes: quota}); data != nil {
-			r.Apply([]Batch{{seat, data}}, 0)
+			r.Apply([]Batch{{Seat: seat, Data: data}}, 0)
 			votes++
 		}
 	}

@@ -70,6 +70,15 @@ func (t table) under(numbers ...int64) span {
 	return span{from, afterPrefix(from)}
 }
 
+func (s span) meets(r merkle.Range) bool {
+	return bytes.Compare(r.From, s.to) < 0 && (len(r.To) == 0 || bytes.Compare(r.To, s.from) > 0)
+}
+
+// within is the part of a span whose keys have a prefix, which begins with a table.
+func (s span) within(prefix []byte) span {
+	return span{slices.MaxFunc([][]byte{s.from, prefix}, bytes.Compare), slices.MinFunc([][]byte{s.to, afterPrefix(prefix)}, bytes.Compare)}
+}
+
 func (t table) append(key []byte, numbers ...int64) []byte {
 	key = append(key, byte(t))
 	for _, n := range numbers {

@@ -96,7 +96,7 @@ func (r *traffic) entry(x mix, writes int) (batches []Batch) {
 		for range writes / 9 {
 			data = r.appendWrite(data, x)
 		}
-		batches = append(batches, Batch{seat, data})
+		batches = append(batches, Batch{Seat: seat, Data: data})
 	}
 	return batches
 }

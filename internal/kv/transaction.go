@@ -27,6 +27,7 @@ type transaction struct {
 	// unlisted says that changes lacks the events of one of its revisions, and sweptBytes is their size: see endings.go.
 	unlisted   bool
 	sweptBytes int64
+	slicing    bool   // the current batch is not Unsliced
 	reading    bool   // so the store does not change
 	counts     counts // see reread.go
 
@@ -46,7 +47,7 @@ func (tx *transaction) begin() {
 	tx.store.StartMeter(nil, 0)
 	tx.limits = tx.given.orDefaults()
 	tx.meter = meter{share: expense{tx.limits.ShareWork, tx.limits.ShareBytes}}
-	tx.salvage, tx.client = nil, 0
+	tx.salvage, tx.client, tx.slicing, tx.request.endings = nil, 0, false, nil
 	tx.changes, tx.unlisted, tx.sweptBytes = reuse(tx.changes), false, 0
 	tx.reading, tx.counts = false, counts{list: tx.counts.list[:0]}
 }
@@ -66,6 +67,9 @@ type request struct {
 	// endings is nil until the request needs them. ending is nil unless its deletions are a slice of one.
 	endings []ending
 	ending  *ending
+	// sweptKeys and maxSlice are for slices.go, and so is continues, which says that another operation follows the current one.
+	sweptKeys, maxSlice int64
+	continues           bool
 
 	// See ration.go.
 	workBefore, maxWork int64
@@ -86,6 +90,7 @@ func (tx *transaction) startRequest() {
 		workBefore:      tx.work(),
 		maxWork:         tx.limits.maxWorkFor(tx.client),
 		room:            tx.limits.ResponseBytes,
+		maxSlice:        tx.limits.SliceBytes,
 		copies:          reuse(tx.request.copies),
 		changesBefore:   len(tx.changes),
 		dataBytesBefore: tx.meta.dataBytes,

@@ -72,14 +72,20 @@ type undecided struct {
 
 func (s *salvage) undecidedKey() []byte { return s.key(metadata, []byte("undecided")) }
 
+// The flags of an entry that waits.
+const isQueued, isSliced = 1, 2
+
 func (u *undecided) encode() []byte {
 	row := AppendNumbers(nil, u.work)
 	for _, e := range u.entries {
-		queued := int64(0)
+		var flags int64
 		if e.Queued {
-			queued = 1
+			flags |= isQueued
 		}
-		row = AppendNumbers(row, int64(e.Position), queued, int64(len(e.Batches)))
+		if len(e.Batches) > 0 && !e.Batches[0].Unsliced {
+			flags |= isSliced
+		}
+		row = AppendNumbers(row, int64(e.Position), flags, int64(len(e.Batches)))
 		for _, batch := range e.Batches {
 			row = AppendBytes(AppendNumbers(row, int64(batch.Seat)), batch.Data)
 		}
@@ -96,9 +102,10 @@ func (s *salvage) takeUndecided() (u undecided) {
 	in := Reader{Rest: slices.Clone(row)}
 	s.store.Delete(s.undecidedKey())
 	for u.work = max(in.Number(), 0); in.More() && len(u.entries) < maxWaiting; {
-		e := Entry{Position: uint64(in.Number()), Queued: in.Number() != 0}
+		position, flags := in.Number(), in.Number()
+		e := Entry{Position: uint64(position), Queued: flags&isQueued != 0}
 		for batches := min(in.Number(), protocol.MaxBatches); batches > 0; batches-- {
-			e.Batches = append(e.Batches, Batch{int(in.Number()), in.Bytes()})
+			e.Batches = append(e.Batches, Batch{int(in.Number()), in.Bytes(), flags&isSliced == 0})
 		}
 		u.entries = append(u.entries, e)
 	}

@@ -37,7 +37,7 @@ func (o *operations) putWithKnownLease(r *pb.PutRequest) *pb.PutResponse {
 
 // putOver returns nil if it fails before it writes.
 func (o *operations) putOver(before *Record, r *pb.PutRequest) *pb.PutResponse {
-	o.endings.awaitSweep(before.Lease)
+	o.keys.awaitSweep(r.Key, before)
 	value, lease := r.Value, r.Lease
 	if r.IgnoreValue {
 		value = before.Value
@@ -76,7 +76,7 @@ func (o *operations) add(r *pb.AddRequest) *pb.AddResponse {
 		return o.salvage.add(r)
 	}
 	before := o.keys.latest(r.Key)
-	o.endings.awaitSweep(before.Lease)
+	o.keys.awaitSweep(r.Key, &before)
 	return o.addTo(&before, r)
 }
 
@@ -123,9 +123,9 @@ func (o *operations) deleteRange(r *pb.DeleteRangeRequest) *pb.DeleteRangeRespon
 func (o *operations) deleteKeys(r *pb.DeleteRangeRequest) *pb.DeleteRangeResponse {
 	response := new(pb.DeleteRangeResponse)
 	// A first pass refuses what is too large while there is nothing to roll back.
-	var size int64
+	size, longestKey := int64(0), len(r.RangeEnd)
 	o.keys.eachCurrent(r.Key, r.RangeEnd, func(key []byte, found Record) bool {
-		response.Deleted++
+		response.Deleted, longestKey = response.Deleted+1, max(longestKey, len(key))
 		if size += changeSize(key, found.Encoded, nil); size > o.roomForChanges() {
 			o.fail(pb.Error_ERROR_TOO_MUCH_WORK)
 		} else if r.PrevKv {
@@ -136,9 +136,13 @@ func (o *operations) deleteKeys(r *pb.DeleteRangeRequest) *pb.DeleteRangeRespons
 	if o.failed() || response.Deleted == 0 {
 		return response
 	}
+	if o.keys.mayEndRange(response.Deleted, size, longestKey) {
+		o.keys.endRange(r.Key, r.RangeEnd)
+		return response
+	}
 	o.expectChanges(size)
 	for stored := range o.keysOf(records.between(r.Key, r.RangeEnd), nil) {
-		if found := o.keys.current(stored[1:]); o.endings.liveAt(&found, o.meta.index) {
+		if found := o.keys.current(stored[1:]); o.endings.liveAt(stored[1:], &found, o.meta.index) {
 			o.keys.remove(stored[1:], found)
 		}
 		// To stop and roll back doubles the cost so far, so a deletion may go on to twice the limit.

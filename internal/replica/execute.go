@@ -22,7 +22,7 @@ func (m *stateMachine) execute(record *protocol.Record) (outcome kv.Outcome, rep
 	}
 	batches := make([]kv.Batch, len(record.Bodies))
 	for i, body := range record.Bodies {
-		batches[i] = kv.Batch{Seat: int(body.Seat), Data: body.Data}
+		batches[i] = kv.Batch{Seat: int(body.Seat), Data: body.Data, Unsliced: !record.Format7}
 	}
 	var claims [][]byte
 	run := func() {

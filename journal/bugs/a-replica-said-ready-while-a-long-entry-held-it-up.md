@@ -14,5 +14,5 @@ Requests are still taken and no stream is ended, since every other replica is as
 
 **Cost.** A load balancer that acts on a single 503 can drop every replica for a few seconds.
 
-**Still open.** The wait itself: `TestKnownBugALargeDeletionHoldsUpOtherRequests`. To delete in slices would show readers half a revision, and a lower limit would refuse what etcd allows.
+**Still open.** The wait itself: `TestKnownBugALargeTransactionHoldsUpOtherRequests`. To delete in slices would show readers half a revision, and a lower limit would refuse what etcd allows.
 Either changes what an entry does, which replicas of both versions must agree on during an upgrade.

@@ -234,7 +234,7 @@ func TestWatchedDeletionOfManyKeys(t *testing.T) {
 	g.mustSurvive()
 }
 
-func TestKnownBugALargeDeletionHoldsUpOtherRequests(t *testing.T) {
+func TestKnownBugALargeTransactionHoldsUpOtherRequests(t *testing.T) {
 	g := startTarget(t)
 	g.putTiny(450_000, clientv3.NoLease)
 	compares := slices.Repeat([]clientv3.Cmp{clientv3.Compare(clientv3.Version("k/"), ">", 0).WithPrefix()}, 128)
@@ -243,7 +243,7 @@ func TestKnownBugALargeDeletionHoldsUpOtherRequests(t *testing.T) {
 		op   clientv3.Op
 	}{
 		{"comparisons", clientv3.OpTxn(compares, []clientv3.Op{clientv3.OpPut("x", "")}, nil)},
-		{"a deletion", clientv3.OpDelete("k/", clientv3.WithPrefix())},
+		{"a deletion and a put", clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpDelete("k/", clientv3.WithPrefix()), clientv3.OpPut("x", "")}, nil)},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			running, done := context.WithCancel(t.Context())
