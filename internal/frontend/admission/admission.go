@@ -48,13 +48,12 @@ type Controller struct {
 	capacity int
 	// wait is what the latest batches took, and delay what they take with no queue.
 	wait, delay time.Duration
-	// unexplained is for how long waits have been long in an overload, and draining what is left of a drain.
-	// undrained was the wait as that began.
-	unexplained, draining, undrained time.Duration
+	// unexplained is for how long waits have stayed near the budget in an overload, and shortest the least of them in a drain.
+	unexplained, shortest time.Duration
 	// strain is for how long calls have been refused. overload is what is left of one, and silence the time since an answer.
 	strain, overload, silence time.Duration
-	// These count since the last review.
-	batches, answered, refused int
+	// These count since the last review. Of the refused calls, the stale ones had lain in their sockets for longer than any budget.
+	batches, answered, refused, stale int
 	// unqueued is set if one of those batches left when few calls waited.
 	unqueued bool
 }
@@ -101,6 +100,9 @@ func (c *Controller) Judge(call Call, ahead Load, standing Standing) Verdict {
 	if c.fits(call, ahead, standing) {
 		return Admit
 	}
+	if call.Age > longest {
+		c.stale++
+	}
 	if c.refused++; c.Overloaded() && standing == Abreast && c.refused%trickle != 0 {
 		return Refuse
 	}
@@ -113,9 +115,12 @@ func (c *Controller) fits(call Call, ahead Load, standing Standing) bool {
 	renewals, others := counted(ahead.Renewals, call.Own.Renewals), counted(ahead.Others, call.Own.Others)
 	budget, least := min(patient+2*c.delay, longest), calmRoom
 	if c.Overloaded() {
-		budget, least = min(max(prompt, c.delay*7/4), longest), leastRoom
+		budget, least = c.budget(), leastRoom
 	}
 	whole := max(c.servedIn(budget), least)
+	if c.drained() > 0 && (!call.Renewal || c.drained() > c.drainTime()/3) { // Most drains are over before they touch a renewal.
+		whole = max(whole/3, least)
+	}
 	most := whole
 	if c.wait > smooth {
 		most = min(whole, max(c.servedIn(passing+c.delay), least))
@@ -127,13 +132,8 @@ func (c *Controller) fits(call Call, ahead Load, standing Standing) bool {
 	case call.Renewal && !c.Overloaded(): // It keeps its lease even if nobody waits for the answer, so none is too old.
 		return renewals < most
 	case call.Renewal: // A flood of them gets a third of their room, or it would take the other calls' too.
-		room := whole * 4 / 3
-		if c.draining > 0 {
-			room = c.servedIn(prompt * 2 / 3) // That is less than smooth.
-		}
+		room := whole * 3 / 2
 		return renewals+2*call.Own.Renewals < max(int(float64(room)*(1-spent/renewalBudgets)), least)
-	case c.draining > 0:
-		whole = leastRoom // Only a drained queue tells a slow group from a full one.
 	case standing == Lagging && c.wait > passing+prompt:
 		whole, least = leastRoom, leastRoom // Even a peer with a full queue would be quicker.
 	}
@@ -174,7 +174,7 @@ func (c *Controller) Review(elapsed time.Duration) {
 	}
 	c.reviewDelay(elapsed)
 	queued := c.batches != 0 && c.wait > max(smooth, c.delay*3/2)
-	if c.capacity = bound(c.capacity, maxCapacity); c.batches != 0 && c.draining == 0 { // a stall says nothing of it
+	if c.capacity = bound(c.capacity, maxCapacity); c.batches != 0 && c.drained() <= 0 { // a stall says nothing of it
 		c.reviewCapacity(int(float64(bound(c.answered, maxCapacity))/elapsed.Seconds()), queued)
 	}
 
@@ -186,45 +186,41 @@ func (c *Controller) Review(elapsed time.Duration) {
 		}
 	case c.Overloaded():
 		c.overload += 3 * elapsed
-	case queued && c.refused > c.answered: // This is more than what a stall has left behind.
-		c.strain += 4 * elapsed
+	case (queued || c.stale > c.refused*7/8) && c.refused > c.answered: // Neither a full queue nor a full socket is gone in a moment.
+		c.strain += 4 * min(elapsed, Period)
 	default:
 		c.strain += elapsed
 	}
 	if c.strain >= onset {
-		c.strain, c.overload, c.draining = 0, memory, c.drainTime()
+		c.strain, c.overload = 0, memory
 	}
-	c.batches, c.answered, c.refused, c.unqueued = 0, 0, 0, false
+	c.batches, c.answered, c.refused, c.stale, c.unqueued = 0, 0, 0, 0, false
 }
 
-// reviewDelay drains the queue if waits stay long, and takes what is left of them for the delay. The queue is
-// the whole group's. But all replicas see the same waits, and so drain it at about the same time.
+// reviewDelay cuts the queue to a third if waits stay near the budget, and takes what is left of them for the delay: only that
+// tells a slow group from a full one. The queue is the whole group's. But all replicas see the same waits fall, and count from then.
 func (c *Controller) reviewDelay(elapsed time.Duration) {
-	c.unexplained, c.draining = bound(c.unexplained, time.Minute)+elapsed, bound(c.draining, c.drainTime())
-	// A few calls may have waited for a stall to end, or in an overload behind those of other replicas.
-	if c.unqueued && !c.Overloaded() {
-		c.delay = min(c.wait, c.delay+elapsed/8)
+	c.unexplained = bound(c.unexplained, time.Minute) + elapsed
+	if c.shortest = bound(c.shortest, c.wait); c.drained() <= 0 {
+		c.shortest = c.wait
 	}
-	switch due := c.unexplained > drainEvery; {
-	case !c.Overloaded() || c.wait <= smooth:
-		c.unexplained, c.draining = 0, 0
-	case c.draining > elapsed:
-		c.draining -= elapsed
-	case c.draining > 0:
-		if due && c.wait > c.undrained*7/8 { // Otherwise it was a queue, and the rest may be other replicas'.
-			c.delay = c.wait
+	switch {
+	case !c.Overloaded():
+		if c.unexplained = 0; c.unqueued { // Those few calls may have waited for a stall to end.
+			c.delay = min(c.wait, c.delay+elapsed/8)
 		}
-		if c.draining = 0; due {
-			c.unexplained = 0
-		}
-	case c.wait <= prompt*9/8:
-		c.unexplained /= 2
-	case c.unexplained > drainEvery+min(4*c.wait, 16*c.delay):
-		c.draining, c.undrained = c.drainTime(), c.wait
+	case c.wait < prompt*3/4 || c.silence > longest: // An outage says nothing of the delay.
+		c.unexplained = 0
+	case c.drained() > c.drainTime():
+		c.delay, c.unexplained = c.shortest, 0
 	}
 }
 
-func (c *Controller) drainTime() time.Duration { return 2*c.wait + 4*Period }
+func (c *Controller) budget() time.Duration { return min(max(prompt, c.delay*3/2), longest) }
+
+// drained is positive in a drain, and is how long that has lasted.
+func (c *Controller) drained() time.Duration   { return c.unexplained - drainEvery - 8*c.delay }
+func (c *Controller) drainTime() time.Duration { return 2*c.wait + 7*Period }
 
 // reviewCapacity believes the rate of answers if there was a queue. With none, more could have been served.
 func (c *Controller) reviewCapacity(rate int, queued bool) {

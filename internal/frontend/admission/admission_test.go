@@ -65,7 +65,7 @@ func TestAnOverloadIsServedFromAnyFigures(t *testing.T) {
 	scenes := map[string]scene{}
 	for _, n := range []int{math.MaxInt, math.MinInt, -1} {
 		d := time.Duration(n)
-		scenes[fmt.Sprint(n)] = scene{peak: 5, load: 2, arrival: 0.1, delay: 45, damaged: &Controller{n, d, d, d, d, d, d, d, d, n, n, n, true}}
+		scenes[fmt.Sprint(n)] = scene{peak: 5, load: 2, arrival: 0.1, delay: 45, damaged: &Controller{n, d, d, d, d, d, d, d, n, n, n, n, true}}
 	}
 	playAll(t, scenes, func(t *testing.T, p *play) {
 		if got := p.between(sceneBegins, sceneBegins+20_000); got.prompt < got.offered/3 || p.unwell() > 0 {
@@ -150,6 +150,19 @@ func TestAGroupThatAnOutageLeavesSlowIsNotTakenForFull(t *testing.T) {
 	})
 }
 
+// The group's own delay is about a budget, so no call finds room to spare, though none queues.
+func TestAnOverloadEndsWhateverTheGroupsOwnDelay(t *testing.T) {
+	scenes := map[string]scene{}
+	for slower := 60; slower <= 210; slower += 15 {
+		scenes[fmt.Sprint(45+slower)] = scene{peers: slower % 2 * 4, peak: 5, load: 0.7, arrival: 0.1, delay: 45, outage: 5000, slower: slower, clients: stock}
+	}
+	playAll(t, scenes, func(t *testing.T, p *play) {
+		if got := p.between(sceneBegins+p.outage+10_000, sceneEnds); got.served < got.offered {
+			t.Errorf("%.0f of %.0f calls are served", got.served, got.offered)
+		}
+	})
+}
+
 func TestAFarGroupStillServes(t *testing.T) {
 	playAll(t, map[string]scene{
 		"in an overload":  {peak: 5, load: 2, arrival: 0.1, delay: 1200, clients: stock},
@@ -197,9 +210,9 @@ func TestTheLoadComesBackFromAnyState(t *testing.T) {
 		span := func() time.Duration { return time.Duration(number()) }
 		s := scene{
 			seed: seed, peak: 2 + 6*random.Float64(), load: 0.1 + 0.7*random.Float64(), arrival: 0.1, delay: 8 + random.IntN(60), clients: manner(random.IntN(2)),
-			damaged: &Controller{number(), span(), span(), span(), span(), 0, span(), span(), span(), number(), number(), number(), seed%2 == 0},
+			damaged: &Controller{number(), span(), span(), span(), span(), span(), span(), span(), number(), number(), number(), 0, seed%2 == 0},
 		}
-		s.damaged.undrained = s.damaged.strain
+		s.damaged.stale = s.damaged.refused
 		s.peers = random.IntN(3)
 		s.usual, s.unread, s.admitted = s.load, random.IntN(int(20_000*s.peak)), random.IntN(16<<10)
 		scenes[fmt.Sprint(seed)] = s

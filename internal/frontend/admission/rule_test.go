@@ -124,6 +124,32 @@ func TestRefusalsStayFinalThroughASpurtAndInviteAgainAfterACalm(t *testing.T) {
 	}
 }
 
+func TestWhatALongStallHasLeftIsSoonRefusedForGood(t *testing.T) {
+	for age, final := range map[time.Duration]bool{2 * time.Second: false, 5 * time.Second: true} {
+		var c Controller
+		for range 4 {
+			for range 1000 {
+				c.Judge(Call{Age: age, Clients: 100}, Load{Others: 100}, Abreast)
+			}
+			c.Review(Period)
+		}
+		if c.Overloaded() != final {
+			t.Errorf("after a stall of %v it is %+v", age, c)
+		}
+	}
+}
+
+func TestAnOutageInAnOverloadIsNotTakenForTheDelay(t *testing.T) {
+	c := Controller{wait: time.Second, delay: 40 * time.Millisecond}
+	for range 200 {
+		c.overload = memory
+		c.Review(Period)
+	}
+	if c.budget() != prompt {
+		t.Errorf("it is %+v", c)
+	}
+}
+
 func TestDelayThatIsNotTheLoadsCostsNoRefusals(t *testing.T) {
 	const rate = 20_000
 	var c Controller
@@ -149,7 +175,7 @@ func TestEachKindOfCallHasItsRoom(t *testing.T) {
 	for admits(false) {
 		load.Others++
 	}
-	if load != (Load{Renewals: 1600, Others: 150}) {
+	if load != (Load{Renewals: 1800, Others: 150}) {
 		t.Errorf("%+v are admitted", load)
 	}
 }
