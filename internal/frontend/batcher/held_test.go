@@ -32,20 +32,26 @@ func (g *failingGroup) Submit(request backend.Request, done func(backend.Reply, 
 	}
 }
 
+// heldCaller returns a caller whose requests are held until the group is up.
+func heldCaller(t *testing.T) (*access.Caller, *failingGroup) {
+	sound := backendtest.New(kv.Limits{})
+	t.Cleanup(sound.Close)
+	group := &failingGroup{Backend: sound}
+	controller := access.New(access.Config{Authority: new(ecdsa.PublicKey)})
+	go controller.Run(t.Context(), group)
+	time.Sleep(time.Second)
+	group.down.Store(true)
+	time.Sleep(time.Second)
+	synctest.Wait() // A look is due at this very instant, and its refusal would end the requests that are held.
+	caller := controller.Enter(io.NopCloser(nil), new(net.TCPAddr), 0)
+	caller.Identify(rights.OwnCredential(&x509.Certificate{NotAfter: time.Now().Add(time.Hour)}))
+	return caller, group
+}
+
 func TestRequestsThatWaitForALookAtTheRevocationsGrowOld(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		sound := backendtest.New(kv.Limits{})
-		t.Cleanup(sound.Close)
-		group := &failingGroup{Backend: sound}
 		f, _ := newBatcher()
-		controller := access.New(access.Config{Authority: new(ecdsa.PublicKey)})
-		go controller.Run(t.Context(), group)
-		time.Sleep(time.Second)
-		group.down.Store(true)
-		time.Sleep(time.Second)
-		synctest.Wait() // A look is due at this very instant, and its refusal would end the requests that are held.
-		caller := controller.Enter(io.NopCloser(nil), new(net.TCPAddr), 0)
-		caller.Identify(rights.OwnCredential(&x509.Certificate{NotAfter: time.Now().Add(time.Hour)}))
+		caller, group := heldCaller(t)
 		overload(f)
 		const held = 128
 		var refused atomic.Int32
@@ -65,6 +71,29 @@ func TestRequestsThatWaitForALookAtTheRevocationsGrowOld(t *testing.T) {
 		time.Sleep(time.Second)
 		if refused.Load() < held*7/8 {
 			t.Errorf("%d of %d are refused as they are let go", refused.Load(), held)
+		}
+	})
+}
+
+type checkedBy struct {
+	submitsTo
+}
+
+func (c checkedBy) Precheck(request backend.Request) error { return c.batcher.Precheck(request) }
+
+func TestRequestsThatWaitForALookAreAheadOfTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, _ := newBatcher()
+		caller, _ := heldCaller(t)
+		const calls = 1000
+		var refused atomic.Int32
+		to, stale := checkedBy{submitsTo{batcher: f}}, time.Now().Add(-5*time.Second)
+		read := pb.WrapRequest(&pb.Request{Op: &pb.Request_Status{Status: new(pb.StatusRequest)}})
+		for range calls {
+			caller.Submit(to, backend.Request{Wrapped: read, Arrived: stale}, func(backend.Reply, error) { refused.Add(1) })
+		}
+		if refused.Load() < calls*7/8 || caller.Precheck(to, false, stale) == nil {
+			t.Errorf("%d of %d stale calls are refused at once, or the next is not at its headers", refused.Load(), calls)
 		}
 	})
 }

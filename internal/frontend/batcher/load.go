@@ -48,7 +48,8 @@ func (b *Batcher) add(sign int, calls ...call) {
 // judge applies the rule for overload to a request that begins a call, and the limits on memory to all.
 func (b *Batcher) judge(request *backend.Request, own load, standing admission.Standing, now time.Time) error {
 	if !request.Arrived.IsZero() {
-		switch b.admission.Judge(admission.Call{Age: now.Sub(request.Arrived), Renewal: request.Renewal, Own: own.Load, Clients: len(b.loads)}, b.Load, standing) {
+		call := admission.Call{Age: now.Sub(request.Arrived), Renewal: request.Renewal, Own: own.Load, Clients: len(b.loads) + request.Held}
+		switch b.admission.Judge(call, admission.Load{Renewals: b.Renewals, Others: b.Others + request.Held}, standing) {
 		case admission.Retry:
 			return errNoRoom
 		case admission.Refuse:

@@ -130,6 +130,8 @@ func (s submitsTo) Submit(request backend.Request, done func(backend.Reply, erro
 	s.batcher.Submit(request, done)
 }
 
+func (submitsTo) Precheck(backend.Request) error { return nil }
+
 func TestDamagedTotalsAreCountedAgain(t *testing.T) {
 	b, _ := newBatcher()
 	b.load, b.loads[""] = load{bytes: 2 * maxBytes}, load{Load: admission.Load{Others: 16 * maxRequests}}
