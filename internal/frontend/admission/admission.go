@@ -174,7 +174,7 @@ func (c *Controller) Review(elapsed time.Duration) {
 	}
 	c.reviewDelay(elapsed)
 	queued := c.batches != 0 && c.wait > max(smooth, c.delay*3/2)
-	if c.capacity = bound(c.capacity, maxCapacity); c.batches != 0 && c.drained() <= 0 { // a stall says nothing of it
+	if c.capacity = bound(c.capacity, maxCapacity); c.batches != 0 && (c.drained() <= 0 || c.wait > 2*c.budget()) { // a stall says nothing of it, nor a drain that works
 		c.reviewCapacity(int(float64(bound(c.answered, maxCapacity))/elapsed.Seconds()), queued)
 	}
 
@@ -200,9 +200,10 @@ func (c *Controller) Review(elapsed time.Duration) {
 // reviewDelay cuts the queue to a third if waits stay near the budget, and takes what is left of them for the delay: only that
 // tells a slow group from a full one. The queue is the whole group's. But all replicas see the same waits fall, and count from then.
 func (c *Controller) reviewDelay(elapsed time.Duration) {
-	c.unexplained = bound(c.unexplained, time.Minute) + elapsed
-	if c.shortest = bound(c.shortest, c.wait); c.drained() <= 0 {
-		c.shortest = c.wait
+	if c.unexplained, c.shortest = bound(c.unexplained, time.Minute), bound(c.shortest, c.wait); c.drained() > 0 {
+		c.unexplained += elapsed
+	} else { // A far group's drains cost more, and so come less often.
+		c.unexplained, c.shortest = c.unexplained+elapsed*drainEvery/(drainEvery+8*c.delay), c.wait
 	}
 	switch {
 	case !c.Overloaded():
@@ -219,7 +220,7 @@ func (c *Controller) reviewDelay(elapsed time.Duration) {
 func (c *Controller) budget() time.Duration { return min(max(prompt, c.delay*3/2), longest) }
 
 // drained is positive in a drain, and is how long that has lasted.
-func (c *Controller) drained() time.Duration   { return c.unexplained - drainEvery - 8*c.delay }
+func (c *Controller) drained() time.Duration   { return c.unexplained - drainEvery }
 func (c *Controller) drainTime() time.Duration { return 2*c.wait + 7*Period }
 
 // reviewCapacity believes the rate of answers if there was a queue. With none, more could have been served.
