@@ -17,7 +17,7 @@
 //
 //	machine.go                the calls, and the parts in their order
 //	entry.go, tentative.go    an entry, which may have to be taken back
-//	execute.go, opener.go     one request
+//	execute.go                one request
 //	reads.go, reread.go       a batch of reads, the limits on its time, and the check of each reply
 //	reset.go, repair.go       opening an epoch, on a state that may have gaps
 //

@@ -26,7 +26,7 @@ func (m *Machine) applyRequest(buffer, wrapped []byte, author Author, seat int) 
 	}
 	tx.writable, wrapped = author.SplitWritable(wrapped)
 	tx.store.Charge(int64(len(tx.writable) / decodedBytesPerWork))
-	r, err := m.opener.open(wrapped)
+	r, err := m.opener.Open(wrapped)
 	if err == nil && author == ByTimers && r.GetExpiryVotes() != nil {
 		tx.client, tx.inDebt = 0, false
 		m.reaper.countVotes(r.GetExpiryVotes(), seat)

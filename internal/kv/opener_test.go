@@ -9,6 +9,7 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 func commonRequests() (bodies [][]byte) {
@@ -28,20 +29,21 @@ func commonRequests() (bodies [][]byte) {
 	return bodies
 }
 
-func opensLikeTheGeneratedCode(t *testing.T, o *opener, body []byte) {
+func opensLikeTheGeneratedCode(t *testing.T, o *Opener, body []byte) {
 	checksum := checksum.Of(body)
 	for _, wrapped := range [][]byte{slices.Concat(body, checksum[:]), slices.Concat(body, make([]byte, len(checksum))), body} {
 		want, wantErr := pb.UnwrapRequest(wrapped)
-		if got, err := o.open(wrapped); err != wantErr || !proto.Equal(got, want) {
+		if got, err := o.Open(wrapped); err != wantErr || !proto.Equal(got, want) {
 			t.Fatalf("%x: got %v, %v; want %v, %v", wrapped, got, err, want, wantErr)
 		}
 	}
 }
 
 func TestOpenerTakesCommonRequestsAndChangesNone(t *testing.T) {
-	var o opener
+	var o Opener
 	for _, body := range commonRequests() {
-		if !o.openRequest(body) {
+		checksum := checksum.Of(body)
+		if wrapped := slices.Concat(body, checksum[:]); testing.AllocsPerRun(10, func() { _, _ = o.Open(wrapped) }) > 0 {
 			t.Fatalf("%x was left to the slow path", body)
 		}
 		for _, other := range commonRequests() {
@@ -62,7 +64,7 @@ func FuzzOpener(f *testing.F) {
 		f.Add(body, body)
 	}
 	f.Fuzz(func(t *testing.T, first, second []byte) {
-		var o opener
+		var o Opener
 		opensLikeTheGeneratedCode(t, &o, first)
 		opensLikeTheGeneratedCode(t, &o, second)
 	})

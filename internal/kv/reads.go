@@ -103,7 +103,7 @@ func (b *readBatch) read(wrapped []byte, author Author, spent time.Duration) []b
 	if b.spentReading != b.spentReadingCopy {
 		b.spentReading, b.spentReadingCopy = expense{}, expense{}
 	}
-	r, err := b.opener.open(wrapped)
+	r, err := b.opener.Open(wrapped)
 	tx.store.StartMeter(tx.timeRead(r), tx.expectedWork())
 	tx.store.Charge(b.spentReading.work)
 	tx.spentBytes, tx.share.bytes = b.spentReading.bytes, tx.limits.readBytes

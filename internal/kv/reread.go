@@ -45,7 +45,7 @@ func (b *readBatch) confirm(reply, wrapped []byte) []byte {
 		if refusal := b.tx.request.failure; refusal == pb.Error_ERROR_BUSY || refusal == pb.Error_ERROR_TOO_MUCH_WORK {
 			return reply
 		}
-		r, err := b.opener.open(wrapped)
+		r, err := b.opener.Open(wrapped)
 		if err != nil || !ReadOnly(r) {
 			return b.appendError(nil, pb.Error_ERROR_CHECKSUM, wrapped)
 		}

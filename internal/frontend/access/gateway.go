@@ -63,7 +63,9 @@ func (c *Caller) relay(to backend.Backend, request backend.Request, done func(ba
 // relayWithin holds a client's request to the gateway's prefixes.
 func (c *Caller) relayWithin(b *badge, to backend.Backend, request backend.Request, done func(backend.Reply, error)) {
 	list, wrapped := kvapi.Author(request.Owner).SplitWritable(request.Wrapped)
-	opened, code := b.open(wrapped, request.Privileged)
+	opener := openers.Get().(*kvapi.Opener)
+	defer openers.Put(opener)
+	opened, code := b.open(opener, wrapped, request.Privileged)
 	if code != pb.Error_ERROR_NONE {
 		done(rejection(code, request), nil)
 		return

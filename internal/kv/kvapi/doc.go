@@ -2,6 +2,7 @@
 // imports no store, so a front end can be built on it alone. Package kv executes what it describes.
 //
 //	validate.go, limits.go    which requests are valid in any state; keys.go lists the keys that one names
+//	opener.go                 decoding the commonest requests in place
 //	owner.go                  who made a request
 //	batch.go                  the data of a batch; label.go and writable.go add to a request in it
 //	pack.go, unpack.go        the short form in which a batch of writes is sent and stored

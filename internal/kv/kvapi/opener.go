@@ -1,4 +1,4 @@
-package kv
+package kvapi
 
 import (
 	"google.golang.org/protobuf/encoding/protowire"
@@ -7,11 +7,11 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 )
 
-// opener is pb.UnwrapRequest without its allocations, of which a compare-and-set
+// Opener is pb.UnwrapRequest without its allocations, of which a compare-and-set
 // takes fourteen. It only splits the commonest requests into their messages,
 // which the generated code then decodes in place. Anything else, and anything
 // odd, is left to pb.UnwrapRequest.
-type opener struct {
+type Opener struct {
 	request pb.Request
 	session pb.Session
 
@@ -49,8 +49,8 @@ const (
 	opRange, opPut                                                                 = 1, 2
 )
 
-// open returns a request that lasts until the next call.
-func (o *opener) open(wrapped []byte) (*pb.Request, error) {
+// Open returns a request that lasts until the next call.
+func (o *Opener) Open(wrapped []byte) (*pb.Request, error) {
 	if size := len(wrapped) - pb.ChecksumSize; size >= 0 &&
 		o.openRequest(wrapped[:size:size]) && checksum.Of(wrapped[:size]) == checksum.Hash(wrapped[size:]) {
 		return &o.request, nil
@@ -58,7 +58,7 @@ func (o *opener) open(wrapped []byte) (*pb.Request, error) {
 	return pb.UnwrapRequest(wrapped)
 }
 
-func (o *opener) openRequest(encoded []byte) bool {
+func (o *Opener) openRequest(encoded []byte) bool {
 	r := &o.request
 	*r = pb.Request{}
 	return eachMessage(encoded, func(field byte, inner []byte) bool {
@@ -87,7 +87,7 @@ func (o *opener) openRequest(encoded []byte) bool {
 	})
 }
 
-func (o *opener) openTxn(encoded []byte) bool {
+func (o *Opener) openTxn(encoded []byte) bool {
 	r := &o.txn
 	return eachMessage(encoded, func(field byte, inner []byte) bool {
 		switch {
