@@ -45,16 +45,19 @@ type budgeter struct {
 }
 
 func (b *budgeter) beginEntry() {
-	b.spending.payer = 0
-	clear(b.spending.byOwner)
+	s := &b.spending
+	if s.payer, s.earlier = 0, (expense{}); len(s.byOwner) > 4096 {
+		s.byOwner = map[Owner]expense{} // a map never shrinks, and each look into a sparse one misses the cache
+	}
+	clear(s.byOwner)
 }
 
 // spending counts what each limited name spends in the current entry: work, and bytes of history.
 type spending struct {
-	// payer has been spending since the entry's totals were at start.
-	payer   Owner
-	start   expense
-	byOwner map[Owner]expense
+	// payer has been spending since the entry's totals were at start, and had spent earlier before that.
+	payer          Owner
+	start, earlier expense
+	byOwner        map[Owner]expense
 }
 
 // readDebt is a name's debt for reads up to the last tick, and its work since. fenceWork is a part of that.
@@ -100,7 +103,7 @@ func (tx *transaction) debtUntil(repaidAt int64) time.Duration {
 // spentByPayer returns what the present payer has spent in this entry.
 func (b *budgeter) spentByPayer() expense {
 	s := &b.spending
-	spent, totals := s.byOwner[s.payer], b.spentByAll()
+	spent, totals := s.earlier, b.spentByAll()
 	return expense{spent.work + totals.work - s.start.work, spent.bytes + totals.bytes - s.start.bytes}
 }
 
@@ -118,7 +121,7 @@ func (b *budgeter) chargeTo(owner Owner) {
 	if s.payer != 0 {
 		s.byOwner[s.payer] = b.spentByPayer()
 	}
-	s.payer, s.start = owner, b.spentByAll()
+	s.payer, s.start, s.earlier = owner, b.spentByAll(), s.byOwner[owner]
 }
 
 // saveDebts adds what the entry's names have spent to their accounts.

@@ -127,6 +127,11 @@ func (c *chunk) records() []byte { return c.data[c.start:] }
 
 func (c *chunk) covers(key []byte) bool { return bytes.Compare(c.low, key) <= 0 && below(key, c.high) }
 
+// mayCover goes by the first byte alone, which tells most chunks apart without a call.
+func (c *chunk) mayCover(key []byte) bool {
+	return len(key) == 0 || (len(c.low) == 0 || c.low[0] <= key[0]) && (len(c.high) == 0 || key[0] <= c.high[0])
+}
+
 // inRange reports whether the chunk's range is not empty, and covers all its records.
 func (c *chunk) inRange() bool {
 	for rest := c.records(); len(rest) > 0; {

@@ -175,10 +175,10 @@ func head(key []byte) (padded uint64) {
 
 // search returns the place of the last entry that is not above key, or -1.
 func (p *page) search(key []byte) int {
-	switch bytes.Compare(key[:min(len(key), p.shared)], p.prefix()) {
-	case -1:
-		return -1
-	case 1:
+	if p.shared != 0 && !bytes.HasPrefix(key, p.prefix()) {
+		if bytes.Compare(key, p.prefix()) < 0 {
+			return -1
+		}
 		return len(p.entries) - 1
 	}
 	want := head(key[p.shared:])

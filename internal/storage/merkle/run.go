@@ -33,7 +33,7 @@ func (s *Store) endRun() {
 
 func (r *run) holding(key []byte) *chunk {
 	for age := uint8(0); r.on && int(age) < len(r.chunks); age++ {
-		if c := &r.chunks[int(r.newest-age)%len(r.chunks)]; len(c.data) > 0 && c.covers(key) {
+		if c := &r.chunks[int(r.newest-age)%len(r.chunks)]; len(c.data) > 0 && c.mayCover(key) && c.covers(key) {
 			return c
 		}
 	}

@@ -81,9 +81,8 @@ func (s *Store) scrubChunk(p *page, i int, key, next []byte) int {
 		return 0 // it is proved when it is read
 	}
 	coming.fetchSome()
-	s.intact(slot)
+	c := chunkIn(slot, s.intact(slot))
 	coming.fetchSome()
-	c := s.peek(slot)
 	records := c.count()
 	coming.fetchSome()
 	check(bytes.Equal(c.low, p.key(i)) && c.covers(key), "the index lacks a chunk")

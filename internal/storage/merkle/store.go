@@ -224,7 +224,8 @@ func (s *Store) lookUp(key []byte, spare *chunk) *chunk {
 	slot := s.slotOf(key)
 	s.warm(slot)
 	s.prefetchSlot(slot)
-	prefetch(s.arena.bytes(s.blocks[slot]))
+	coming := unfetched(s.arena.bytes(s.blocks[slot]))
+	coming.fetchSome() // the processor fetches the rest while it hashes
 	c := spare
 	if s.run.on {
 		c = s.makeRoom()
@@ -237,7 +238,11 @@ func (s *Store) lookUp(key []byte, spare *chunk) *chunk {
 // peek returns a chunk without verifying its hash.
 func (s *Store) peek(slot uint32) chunk {
 	s.warm(slot)
-	c, ok := parseChunk(s.arena.bytes(s.blocks[slot]))
+	return chunkIn(slot, s.arena.bytes(s.blocks[slot]))
+}
+
+func chunkIn(slot uint32, data []byte) chunk {
+	c, ok := parseChunk(data)
 	check(ok, "a chunk has no header")
 	c.slot = slot
 	return c
@@ -245,8 +250,8 @@ func (s *Store) peek(slot uint32) chunk {
 
 // prove returns a chunk, after verifying its hash and the path from its slot to the root.
 func (s *Store) prove(slot uint32) chunk {
-	s.chargeHash(len(s.intact(slot)))
-	c := s.peek(slot)
+	c := chunkIn(slot, s.intact(slot))
+	s.chargeHash(len(c.data))
 	// A run will most likely write here, and then need not check the path again.
 	check(s.tree.climb(slot, s.run.on), "a node of the tree does not match its hash")
 	return c
