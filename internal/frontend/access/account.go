@@ -3,6 +3,7 @@ package access
 import (
 	"cmp"
 	"maps"
+	"slices"
 	"syscall"
 )
 
@@ -188,18 +189,22 @@ func (ctl *Controller) Held() Limits {
 	return Limits{ctl.totals[connections], ctl.totals[standing], ctl.totals[passing]}
 }
 
-// sane reports whether the caller's account and badge are possible. A balance may be briefly negative, because
+// sane reports whether the caller's account is possible. A balance may be briefly negative, because
 // a release can overtake its charge.
 func (c *Caller) sane() bool {
 	a := &c.account
 	return !a.closed && a.held[connections] == 1 && min(a.held[standing], a.held[passing]) > -1<<30 &&
-		c.stranger == (c.controller.config.Authority != nil) && c.badge.Load().sound()
+		c.stranger == (c.controller.config.Authority != nil)
 }
 
 func (ctl *Controller) review() {
-	var dismissed []*Caller
-	var wanting []*principal
+	// Badges are most of the work, and need no mutex. Every call waits for that.
 	now := ctl.config.Now()
+	dismissed := slices.DeleteFunc(ctl.list(), func(c *Caller) bool {
+		b := c.badge.Load()
+		return b.sound() && !b.outlived(now)
+	})
+	var wanting []*principal
 	ctl.mutex.Lock()
 	ctl.totals, ctl.giants = [pools]int64{}, giants{}
 	for _, principal := range ctl.principals {
@@ -219,9 +224,6 @@ func (ctl *Controller) review() {
 		}
 		if a.stuck++; c.progress.Swap(0) >= a.held[passing]/stuckShare || a.awaited != nil && !a.awaited() {
 			a.stuck = 0
-		}
-		if c.badge.Load().outlived(now) {
-			dismissed = append(dismissed, c)
 		}
 	}
 	maps.DeleteFunc(ctl.principals, func(_ string, p *principal) bool {
