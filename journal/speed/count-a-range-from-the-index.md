@@ -26,7 +26,7 @@ On a crowded machine, which doubles all times. The writes have 2 million records
 | `BenchmarkTraffic/put`, µs | 7.9; 9.4; 9.5 | 9.3; 7.6; 9.4 |
 | `BenchmarkTraffic/grid`, µs | 5.5; 6.8; 6.3 | 5.7; 5.2; 6.0 |
 
-The price for writes is lost in that noise. An earlier trial, whose code was not kept, cost puts 2% to 8%.
+The price for writes is lost in that noise. [Taking turns in one process](trim-a-flat-profile.md) shows 2% to 5%.
 
 ## Damage
 
