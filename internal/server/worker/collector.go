@@ -57,12 +57,27 @@ func (h heapFigures) check() error {
 	return nil
 }
 
+// taken is what counts against the runtime's limit just after a collection. A limit below it makes collections
+// follow each other without pause. The gaps can be most of it, once many clients have left.
+func (h heapFigures) taken() uint64 { return h.marked + h.scanned + h.stacks + min(h.gaps, h.total) }
+
 // leastLimit leaves just enough room for garbage that collections do not follow each other without pause.
 // They cost by what they scan. So the bytes of requests and replies, which are most of the heap when clients
 // take it near the bound, earn no such room.
 func (h heapFigures) leastLimit() int64 {
-	live := h.marked + h.scanned
-	return int64(live+h.stacks+min(h.gaps, h.total)+min(live, h.pointers+h.scanned)/4) + headroom/4
+	return int64(h.taken()+min(h.marked+h.scanned, h.pointers+h.scanned)/4) + headroom/4
+}
+
+// limit is for the runtime. The percentage suits the heap as it was last measured. If a burst makes the live heap ten
+// times larger, the limit keeps the garbage from growing tenfold too. Memory that clients hold leaves less room for garbage.
+func (h heapFigures) limit(other Memory) int64 {
+	state, held := min(other.State, MaxState), min(max(other.Held, 0), headroom*3/4)
+	usual := int64(h.taken()+max((h.marked+h.scanned)/2, headroomWith(state))+headroom/2) - held
+	if state == 0 {
+		return usual
+	}
+	// With a small state, the bound on memory leaves less room than that.
+	return min(usual, max(int64(state*3/2)+heapBeyondState-int64(other.Mapped), h.leastLimit()))
 }
 
 // Memory is what a process holds besides its heap's usual contents.
@@ -104,17 +119,7 @@ func PaceCollector(ctx context.Context, memory func() Memory, needs *Peak) error
 			needs.Raise(min(min(heap.goal, MaxHeap)*9/8+heap.stacks, MaxHeap), MaxHeap)
 			continue
 		}
-		// The percentage suits the heap as it was last measured. If a burst makes the live heap ten
-		// times larger, the limit keeps the garbage from growing tenfold too. Memory that clients
-		// hold leaves less room for garbage.
-		held := min(max(other.Held, 0), headroom*3/4)
-		usual := int64(live+heap.stacks+max(live/2, garbage)+headroom/2) - held
-		// With a small state, the bound on memory leaves less room than that.
-		room := usual
-		if state > 0 {
-			room = int64(state*3/2) + heapBeyondState - int64(other.Mapped)
-		}
-		if want := min(usual, max(room, heap.leastLimit())); want > limit || want < limit-headroom/4 {
+		if want := heap.limit(other); want > limit || want < limit-headroom/4 {
 			limit = want + headroom/8
 			debug.SetMemoryLimit(limit)
 		}

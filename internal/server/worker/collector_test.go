@@ -3,6 +3,7 @@ package worker
 import (
 	"errors"
 	"runtime"
+	"runtime/debug"
 	"testing"
 )
 
@@ -53,4 +54,30 @@ func TestGapsInTheHeapLeaveRoomForGarbage(t *testing.T) {
 	if heap.marked+heap.gaps > heap.total || heap.leastLimit() > int64(heap.marked+heap.scanned+heap.stacks+heap.gaps)+size/4+headroom/4 {
 		t.Errorf("%+v leaves too much room for garbage", heap)
 	}
+}
+
+// Those who stay are scattered among those who left, so the heap cannot shrink.
+func TestCollectionsStayRareAfterMostClientsHaveLeft(t *testing.T) {
+	clients := make([]*[1 << 10]byte, 400<<10)
+	for i := range clients {
+		clients[i] = new([1 << 10]byte)
+	}
+	for i := range clients {
+		if i%8 != 0 {
+			clients[i] = nil
+		}
+	}
+	debug.FreeOSMemory()
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(readHeap().limit(Memory{})))
+
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for range headroom / 2 >> 12 {
+		clients[1] = (*[1 << 10]byte)(make([]byte, 1<<12))
+	}
+	if runtime.ReadMemStats(&after); after.NumGC != before.NumGC {
+		t.Errorf("half the headroom of garbage took %d collections", after.NumGC-before.NumGC)
+	}
+	runtime.KeepAlive(clients)
 }
