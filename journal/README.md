@@ -262,6 +262,7 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [Votes and entries go to all peers before any batch does](speed/votes-go-before-batches.md) | 3.6 ms off the median. It also counts a link's bytes by kind. |
 | [Large values take vector instructions to base64, and long scans keep their second run](speed/large-reads-over-http-and-long-scans.md) | A fifth off a large get over HTTP. Three other changes gained nothing. |
 | [The log is kept for a replica that is away, which fetches it from several peers](speed/keep-the-log-for-a-replica-that-is-away.md) | Four causes of a catching up that never ended. |
+| [A replica keeps 1 ms between its frames, even for a lone client](speed/keep-a-floor-under-the-pacer.md) | Without it a get beats etcd, and a steady load costs a third more. |
 | [A large deletion takes effect at once, and is swept in slices](speed/delete-a-large-range-in-slices.md) | A range ends as a lease does, and a write sweeps its own key first. |
 | [A straggler's batch is fetched at once, and the leader does not hold it back](speed/fetch-a-stragglers-batch-at-once.md) | Lost packets do more harm than a cut. Two of three remedies were removed again. |
 | [Stragglers get no batches while requests take twice as long as usual](speed/stragglers-get-no-batches-in-trouble.md) | A fixed limit would starve a distant replica. |

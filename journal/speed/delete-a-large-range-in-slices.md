@@ -36,7 +36,17 @@ An earlier trial, whose code was not kept, had four faults that its reviewer fou
 
 A lease's ending has a second witness, its row with a TTL of zero. A range's has none. So a salvage that loses the endings' rows says that any key may be wrong.
 
-## What is left
+## Measured
 
-The count. The reply says how many keys were deleted, and the index's counts may not decide an outcome, so each replica proves and visits every chunk of the range.
-That is the longest wait that remains. The figures are in [PERFORMANCE.md](../../docs/PERFORMANCE.md#corners).
+`bench/corners`, three runs each in turns, with 500,000 keys of 256 B. The later build also had [no floor under the pacer](keep-a-floor-under-the-pacer.md), and the patch below. Neither was kept.
+
+| ms | before | after | etcd |
+|---|---|---|---|
+| a deletion: others' longest wait | 3,174; 2,911; 3,110 | 141; 142; 139 | 2,849; 2,954; 2,775 |
+| its last event | 4,483; 3,261; 3,485 | 4,863; 4,603; 4,714 | 2,849; 2,954; 2,786 |
+| a lease's end: others' longest wait | 3,017; 2,617; 2,711 | 116; 92; 80 | 3,553; 3,603; 4,032 |
+| its last event | 5,332; 4,815; 4,777 | 6,011; 5,282; 5,705 | 3,556; 3,603; 4,042 |
+
+**The deletion misses its target, because of the count.** The reply says how many keys were deleted, and the index's counts may not decide an outcome. So each replica proves and visits every chunk of the range.
+In `BenchmarkEnding` that entry takes 101, 125 and 101 ms, and the longest slice 13 to 22.
+To fetch the next chunk while one is visited [gained nothing](fetch-a-scans-next-chunk.patch): 145, 108 and 98 ms, on a busy machine. That patch applies to the commit "kv: delete a large range or lease in slices, between other requests".
