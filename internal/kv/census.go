@@ -21,24 +21,27 @@ const (
 
 // census counts the holders that are overdue with a renewal. It goes by names, so one client counts once, however many leases it has.
 // A holder is missing if one of its leases is overdue, and it renews no other short one.
+// In a wave most are soon back, so few are missing at once. It shows in those that were overdue at their last renewal.
 //
 // Invariant: found is what the last pass saw.
 // Restored: each pass begins afresh, so after three periods from any state.
 type census struct {
 	// at is how far the pass has got.
 	at time.Duration
-	// holders has three sets of names, each with a bit for a name's hash. It is empty if the last pass found few leases overdue.
-	holders []struct{ renewing, inTouch, overdue uint64 }
+	// holders has four sets of names, each with a bit for a name's hash. It is empty if the last pass found few leases overdue or late.
+	holders []holderSets
 	// seen is of this pass, and found of the last.
 	seen, found absences
 }
 
+type holderSets struct{ renewing, inTouch, overdue, late uint64 }
+
 type absences struct {
-	// many is of holders.
-	many   bool
-	leases int
-	// earliest is the lowest serial number of a renewal whose successor is overdue, or zero.
-	earliest int64
+	// many says that many holders are missing, and wave that many are missing or were late.
+	many, wave bool
+	leases     int
+	// earliest is the lowest serial number of a renewal whose successor is overdue, and lastLate the highest of a late one. Either may be zero.
+	earliest, lastLate int64
 }
 
 // take goes on with the pass, over as many timers as fall to so much time.
@@ -56,7 +59,7 @@ func (c *census) take(t *Timers, elapsed time.Duration, epoch int64) {
 		}
 	}
 	if c.at == censusPeriod {
-		c.seen.many = c.manyAreMissing()
+		c.seen.many, c.seen.wave = c.tally()
 		c.found = c.seen
 	}
 }
@@ -65,7 +68,7 @@ func (c *census) take(t *Timers, elapsed time.Duration, epoch int64) {
 func (c *census) begin(timers int) {
 	c.at, c.seen, c.holders = 0, absences{}, nil
 	if c.found.leases >= fewestMissing {
-		c.holders = make([]struct{ renewing, inTouch, overdue uint64 }, timers/4+1)
+		c.holders = make([]holderSets, timers/4+1)
 	}
 }
 
@@ -73,6 +76,9 @@ func (c *census) note(timer *timer, left time.Duration) {
 	if left < timer.overdueAt {
 		c.seen.leases++
 		c.seen.earliest = min(cmp.Or(c.seen.earliest, math.MaxInt64), timer.renewal)
+	} else if timer.late {
+		c.seen.leases++
+		c.seen.lastLate = max(c.seen.lastLate, timer.renewal)
 	}
 	if len(c.holders) == 0 {
 		return
@@ -86,13 +92,18 @@ func (c *census) note(timer *timer, left time.Duration) {
 	case left <= recently:
 		sets.inTouch |= bit
 	}
+	if timer.late {
+		sets.late |= bit
+	}
 }
 
-func (c *census) manyAreMissing() bool {
-	renewing, missing := 0, 0
+func (c *census) tally() (many, wave bool) {
+	renewing, missing, troubled := 0, 0, 0
 	for _, sets := range c.holders {
 		renewing += bits.OnesCount64(sets.renewing)
 		missing += bits.OnesCount64(sets.overdue &^ sets.inTouch)
+		troubled += bits.OnesCount64(sets.overdue&^sets.inTouch | sets.late)
 	}
-	return missing >= max(fewestMissing, renewing/missingShare)
+	least := max(fewestMissing, renewing/missingShare)
+	return missing >= least, troubled >= least
 }

@@ -74,7 +74,7 @@ func (k *spellKeeper) count(report spell, seat int) {
 // Restored: one that fails its checksum goes on from the replicated spell. Each tick clamps it, and it never speeds a timer up.
 type standstill struct {
 	opened, epoch int64
-	// since is the latest serial number at which many were missing. A holder that has renewed after it is not waited for alone.
+	// since is the latest serial number at which many were missing, or a wave was still coming back. A holder that has renewed after it is not waited for alone.
 	since int64
 	// ran is for how long time has run without a break.
 	stood, ran time.Duration
@@ -98,6 +98,8 @@ func (s *standstill) withhold(served time.Duration, open spell, missing absences
 	}
 	if missing.many {
 		s.since = meta.serial
+	} else if missing.wave {
+		s.since = max(s.since, min(missing.lastLate, meta.serial))
 	}
 	s.stood, s.ran = min(max(s.stood, open.stood), longestSpell), min(max(s.ran, 0), longestSpell)
 	awaited := missing.many || missing.earliest != 0 && missing.earliest <= s.since
@@ -112,7 +114,7 @@ func (s *standstill) withhold(served time.Duration, open spell, missing absences
 // appendReport begins a claim. It adds nothing while all is calm.
 func (s *standstill) appendReport(claim []byte, open spell, missing absences) []byte {
 	report := spell{opened: s.opened, stood: s.stood}
-	if s.opened == 0 && missing.many || s.ran >= longestSpell {
+	if s.opened == 0 && (missing.many || missing.wave && missing.earliest != 0) || s.ran >= longestSpell {
 		report.votes = 1
 	}
 	if open == (spell{}) && report == (spell{}) {

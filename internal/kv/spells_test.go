@@ -107,6 +107,26 @@ func TestTheLastHolderToComeBackIsWaitedFor(t *testing.T) {
 	f.losesAfter(80*time.Second, 0)
 }
 
+// A crowd loses its connections over ten seconds. Most are soon back, so few are overdue at any one time, but some back off for long.
+func TestTheStragglersOfAWaveAreWaitedFor(t *testing.T) {
+	slow.Test(t)
+	f := newFleet(t, 1600, 1600)
+	wave := func(straggle time.Duration) {
+		for i := 0; i < len(f.away); i += 7 {
+			turn := int(fleetPeriod / tick)
+			due := f.now + time.Duration(turn-(int(f.now/tick)+i)%turn)*tick
+			if f.away[i] = due + 7*time.Second; i%100 == 0 {
+				f.away[i] = due + straggle
+			}
+		}
+	}
+	wave(40 * time.Second)
+	f.losesAfter(55*time.Second, 0)
+	f.freesALockOnTime()
+	wave(25 * time.Second) // in the same spell
+	f.losesAfter(40*time.Second, 0)
+}
+
 func TestTimeRunsAgainOnceAllAreBack(t *testing.T) {
 	f := newFleet(t, 400, 400)
 	f.lose(1, 25*time.Second)
@@ -244,7 +264,7 @@ func TestTimeStandsStillForAMinuteAtMostFromAnyState(t *testing.T) {
 				s := &r.Timers.standstill
 				*s = standstill{opened: wrong, epoch: 1, since: wrong, stood: time.Duration(wrong), ran: -time.Duration(wrong)}
 				s.sum = s.checksum()
-				r.Timers.census = census{at: time.Duration(wrong), found: absences{true, int(wrong), wrong}}
+				r.Timers.census = census{at: time.Duration(wrong), found: absences{true, true, int(wrong), wrong, wrong}}
 			}
 			f.lose(1, never)
 			f.losesAfter(fleetTTL-fleetPeriod-tick, 0)

@@ -2,6 +2,8 @@
 
 2027-01-09
 
+*Since then.* [Holders that have just been overdue count too](../bugs/the-stragglers-of-a-wave-lost-their-leases.md).
+
 **Problem.** An outage of the group [does not count against a lease](a-replicas-own-claims-buy-a-leases-time.md). But a group can serve while its clients cannot reach it:
 after a fault they all connect again, and the last wait longer than their TTL.
 
