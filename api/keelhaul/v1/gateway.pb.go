@@ -678,7 +678,9 @@ type Standing struct {
 	// With the members: how many of them must serve for the group to.
 	Majority uint32 `protobuf:"varint,11,opt,name=majority,proto3" json:"majority,omitempty"`
 	// It has passed this gateway's seals, and taken its marks.
-	Attached      bool `protobuf:"varint,12,opt,name=attached,proto3" json:"attached,omitempty"`
+	Attached bool `protobuf:"varint,12,opt,name=attached,proto3" json:"attached,omitempty"`
+	// About how long its latest batches took.
+	Wait          uint32 `protobuf:"varint,13,opt,name=wait,proto3" json:"wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -795,6 +797,13 @@ func (x *Standing) GetAttached() bool {
 		return x.Attached
 	}
 	return false
+}
+
+func (x *Standing) GetWait() uint32 {
+	if x != nil {
+		return x.Wait
+	}
+	return 0
 }
 
 type JudgeRequest struct {
@@ -1034,7 +1043,7 @@ const file_keelhaul_v1_gateway_proto_rawDesc = "" +
 	"\awrapped\x18\x02 \x01(\fR\awrapped\x12%\n" +
 	"\x04fate\x18\x03 \x01(\x0e2\x11.keelhaul.v1.FateR\x04fate\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x14\n" +
-	"\x05check\x18\x05 \x01(\x06R\x05check\"\xb0\x02\n" +
+	"\x05check\x18\x05 \x01(\x06R\x05check\"\xc4\x02\n" +
 	"\bStanding\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x14\n" +
 	"\x05check\x18\x02 \x01(\tR\x05check\x12\x12\n" +
@@ -1048,7 +1057,8 @@ const file_keelhaul_v1_gateway_proto_rawDesc = "" +
 	"\amembers\x18\n" +
 	" \x03(\tR\amembers\x12\x1a\n" +
 	"\bmajority\x18\v \x01(\rR\bmajority\x12\x1a\n" +
-	"\battached\x18\f \x01(\bR\battached\"a\n" +
+	"\battached\x18\f \x01(\bR\battached\x12\x12\n" +
+	"\x04wait\x18\r \x01(\rR\x04wait\"a\n" +
 	"\fJudgeRequest\x12\x1c\n" +
 	"\tpresented\x18\x01 \x03(\fR\tpresented\x12\x1d\n" +
 	"\n" +

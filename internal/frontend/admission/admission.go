@@ -146,6 +146,9 @@ func (c *Controller) servedIn(span time.Duration) int {
 	return int(float64(cmp.Or(c.capacity, maxCapacity)) * span.Seconds())
 }
 
+// Wait is what the latest batches took.
+func (c *Controller) Wait() time.Duration { return bound(c.wait, maxWait) }
+
 // Overloaded reports whether refusals have lasted.
 func (c *Controller) Overloaded() bool { return c.overload > 0 }
 

@@ -77,3 +77,10 @@ func (b *Batcher) Precheck(request backend.Request) error {
 	b.Metrics.Refused.Inc()
 	return err
 }
+
+// Wait is what the latest batches took. Unlike Latency, it follows a long wait at once.
+func (b *Batcher) Wait() time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.admission.Wait()
+}

@@ -34,6 +34,8 @@ type Config struct {
 	Native  *nativeapi.Service
 	// Weary reports whether gateways would be better off at a replica that is whole and current.
 	Weary func() bool
+	// Wait is what its latest batches took.
+	Wait func() time.Duration
 	// Now is the group's time.
 	Now func() time.Time
 }

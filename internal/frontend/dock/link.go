@@ -208,6 +208,7 @@ func (l *link) news(now time.Time) *pb.Standing {
 	s := &pb.Standing{
 		Group: name, Check: pb.GroupCheck(config.Native.Group()), Seat: int32(group.Self), Leader: int32(group.Leader),
 		Weary: config.Weary(), Gateways: uint32(len(l.dock.Gateways())), Manifest: uint32(manifest), Attached: l.feed.sieve != nil,
+		Wait: uint32(config.Wait().Milliseconds()),
 	}
 	if err := l.trouble(); err != nil {
 		s.Trouble = err.Error()
@@ -230,8 +231,10 @@ func (l *link) trouble() error {
 	return l.call.Caller().Err()
 }
 
+// sameStanding overlooks a small change of the wait, since the link may be thin.
 func sameStanding(a, b *pb.Standing) bool {
-	return a.Leader == b.Leader && a.Trouble == b.Trouble && a.Weary == b.Weary && a.Gateways == b.Gateways && a.Manifest == b.Manifest && a.Attached == b.Attached
+	const slack = 25
+	return max(a.Wait, b.Wait) <= min(a.Wait, b.Wait)*5/4+slack && a.Leader == b.Leader && a.Trouble == b.Trouble && a.Weary == b.Weary && a.Gateways == b.Gateways && a.Manifest == b.Manifest && a.Attached == b.Attached
 }
 
 func addresses(group backend.Group) (urls []string, majority uint32) {

@@ -16,7 +16,7 @@ import (
 
 // A gateway whose replica is not good links to all that it knows, and listens until one is better. So dead
 // replicas cost it no time, however many they are. Otherwise it looks at one other now and then, and moves
-// if that has fewer gateways by two. A far gateway also keeps one other link warm, since to connect takes three round trips.
+// if that has fewer gateways by two, or if its own is slow and that one is not. A far gateway also keeps one other link warm, since to connect takes three round trips.
 
 const (
 	// grace lets a short election pass before the search begins.
@@ -27,6 +27,8 @@ const (
 	firstPause, longestPause = 100 * time.Millisecond, time.Second
 	// scoutInterval is the mean time between two looks at another replica.
 	scoutInterval = 10 * time.Second
+	// A replica is slow once its batches have taken over slowWait for slowFor. The looks then come sooner, less so the longer that lasts.
+	slowWait, slowFor = 200 * time.Millisecond, 500 * time.Millisecond
 	// A gateway is far from a round trip of farTrip. It speaks on its warm link once in warmInterval.
 	farTrip, warmInterval = 250 * time.Millisecond, 5 * time.Second
 	// logInterval is how often the failure of one endpoint is logged.
@@ -49,7 +51,9 @@ type chooser struct {
 	groupTime, timeAt time.Time
 	// unwell is how long the current link has not been good, and scoutIn the time until the next look around.
 	unwell, scoutIn time.Duration
-	moves           uint64
+	// slow is how long its replica's batches have taken over slowWait.
+	slow  time.Duration
+	moves uint64
 }
 
 // A failure is an endpoint's latest. It is tried again after pause.
@@ -107,9 +111,12 @@ func (c *carrier) choose(now time.Time) {
 	if c.unwell = max(c.unwell, 0) + tick; own == good {
 		c.unwell = 0
 	}
+	if c.slow = min(max(c.slow, 0), time.Minute) + tick; own != good || c.current.wait() <= slowWait {
+		c.slow = 0
+	}
 	// To connect takes three round trips, so that begins before the link is given up.
 	searching := own == dead || c.unwell > grace || c.current.silent > c.current.patience()/2
-	if best := c.best(now); best != nil && (searching && best.grade() > own || best.grade() == good && own == good && best.standing.Gateways+2 <= c.current.standing.Gateways) {
+	if best := c.best(now); best != nil && (searching && best.grade() > own || best.grade() == good && own == good && c.prefers(best)) {
 		c.move(best)
 	} else if searching {
 		c.search(now)
@@ -121,6 +128,14 @@ func (c *carrier) choose(now time.Time) {
 			c.groupTime, c.timeAt = time.UnixMilli(l.standing.Time), l.standingAt
 		}
 	}
+}
+
+// prefers compares a good link with the current one, which is good too.
+func (c *carrier) prefers(other *link) bool {
+	if c.slow >= slowFor && c.current.slowerThan(other) {
+		return true
+	}
+	return other.standing.Gateways+2 <= c.current.standing.Gateways && !other.slowerThan(c.current)
 }
 
 // best returns nil until the candidates have had time to answer.
@@ -137,7 +152,8 @@ func (c *carrier) best(now time.Time) *link {
 		c.join(heard, now)
 		return nil
 	}
-	load := func(l *link) float64 { return float64(l.standing.Gateways) + l.luck }
+	// A second of waiting weighs as much as five gateways.
+	load := func(l *link) float64 { return float64(l.standing.Gateways) + l.luck + float64(l.wait()/slowWait) }
 	return slices.MinFunc(heard, func(a, b *link) int { return cmp.Or(cmp.Compare(b.grade(), a.grade()), cmp.Compare(load(a), load(b))) })
 }
 
@@ -168,7 +184,7 @@ func (c *carrier) move(to *link) {
 		c.moves++
 	}
 	c.current, to.chosen, c.unwell, c.scoutIn = to, true, 0, scoutInterval/2+rand.N(scoutInterval)
-	c.calm = 0
+	c.calm, c.slow = 0, 0
 	c.marks.startOver()
 	delete(c.failures, to.address)
 	c.log.Info("using a replica", "address", to.address, "replica", fmt.Sprint("r", to.standing.Seat+1))
@@ -223,11 +239,14 @@ func (c *carrier) scout(now time.Time) {
 			l.end()
 		}
 	}
-	if c.scoutIn = min(c.scoutIn, 2*scoutInterval) - tick; c.scoutIn > 0 {
+	if c.scoutIn = min(c.scoutIn, 2*scoutInterval) - tick; c.scoutIn > 0 && c.slow != slowFor {
 		return
 	}
-	c.scoutIn = scoutInterval/2 + rand.N(scoutInterval)
-	if others := c.unlinked(now); len(others) > 0 && (wantsWarm || c.current.standing.Gateways >= 2) {
+	slow := c.slow >= slowFor
+	if c.scoutIn = scoutInterval/2 + rand.N(scoutInterval); slow {
+		c.scoutIn = min(c.scoutIn, c.slow/2)
+	}
+	if others := c.unlinked(now); len(others) > 0 && (wantsWarm || slow || c.current.standing.Gateways >= 2) {
 		c.open(others[rand.N(len(others))], now)
 	}
 }

@@ -81,6 +81,43 @@ func TestGatewaysSpreadEvenlyAndThenStay(t *testing.T) {
 	})
 }
 
+func TestGatewaysLeaveASlowReplicaAndStayAway(t *testing.T) {
+	story(t, 3, func(r *rig) {
+		slow := r.replicas[0]
+		gateways := []*gateway{r.gateway(), r.gateway(), r.gateway(), r.gateway(), r.gateway()}
+		r.within(10*time.Minute, "one uses it", func() bool { return len(slow.dock.Gateways()) > 0 })
+		for _, p := range r.replicas {
+			p.wait.Store(int64(230 * ms))
+		}
+		slow.wait.Store(int64(800 * ms))
+		left := func() bool {
+			return !slices.ContainsFunc(gateways, func(g *gateway) bool { return g.inUse() == slow })
+		}
+		r.within(time.Second, "they have left", left)
+		for range 60 {
+			if time.Sleep(time.Second); !left() {
+				t.Fatal("one has gone back")
+			}
+		}
+	})
+}
+
+func TestAGatewayStaysAndLooksSeldomIfAllAreSlow(t *testing.T) {
+	story(t, 2, func(r *rig) {
+		g := r.gateway()
+		dials := func() int64 { return r.replicas[0].dials.Load() + r.replicas[1].dials.Load() }
+		for _, p := range r.replicas {
+			p.wait.Store(int64(600 * ms))
+		}
+		g.inUse().wait.Store(int64(time.Second))
+		time.Sleep(time.Minute)
+		before := dials()
+		if time.Sleep(time.Minute); g.View().Moves != 0 || dials()-before > 12 {
+			t.Errorf("it has moved %d times, and looked %d times in the second minute", g.View().Moves, dials()-before)
+		}
+	})
+}
+
 func TestAGatewayLearnsNewMembers(t *testing.T) {
 	story(t, 2, func(r *rig) {
 		old, added := r.replicas[0], r.replicas[1]

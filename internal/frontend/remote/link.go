@@ -186,6 +186,13 @@ func (l *link) grade() grade {
 	return good
 }
 
+// wait is what its replica's latest batches took.
+func (l *link) wait() time.Duration { return time.Duration(l.standing.GetWait()) * time.Millisecond }
+
+func (l *link) slowerThan(other *link) bool {
+	return l.wait() > max(2*other.wait()+slowWait/4, slowWait)
+}
+
 // hopeless reports whether a new connection would do better, since TCP waits ever longer to try again.
 func (l *link) hopeless() bool {
 	if l.standing == nil {

@@ -59,7 +59,9 @@ type replica struct {
 	lingers atomic.Bool
 	// perByte is how long the paths take to carry each byte.
 	perByte atomic.Int64
-	trouble atomic.Pointer[error]
+	// wait is what it says that its batches take, and dials counts its connections.
+	wait, dials atomic.Int64
+	trouble     atomic.Pointer[error]
 	// forgets makes requests take effect, and end as unknown. refusal refuses them, and skips loses changes.
 	forgets, skips atomic.Bool
 	refusal        atomic.Pointer[error]
@@ -100,7 +102,7 @@ func (r *rig) addReplica() *replica {
 	p := &replica{Backend: r.Backend, rig: r, address: fmt.Sprintf("r%d:2379", len(r.replicas)+1), port: memnet.Listen(1 << 20)}
 	r.replicas = append(r.replicas, p)
 	broker := watch.NewBroker(p)
-	p.dock = dock.New(dock.Config{Backend: p, Native: nativeapi.New(p, broker), Weary: p.weary.Load, Now: func() time.Time { return time.Now().Add(time.Hour) }})
+	p.dock = dock.New(dock.Config{Wait: func() time.Duration { return time.Duration(p.wait.Load()) }, Backend: p, Native: nativeapi.New(p, broker), Weary: p.weary.Load, Now: func() time.Time { return time.Now().Add(time.Hour) }})
 	server, controller := rpc.New(rpc.Config{}, p.dock), access.New(access.Config{})
 	r.running.Go(func() {
 		server.Run(r.ctx)
@@ -202,6 +204,7 @@ func (r *rig) dial(ctx context.Context, address string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	p.dials.Add(1)
 	own, near := net.Pipe()
 	p.mutex.Lock()
 	p.near, p.far = append(p.near, near), append(p.far, far)
