@@ -133,7 +133,7 @@ func (s *Service) snapshot(ctx context.Context, send func(*pb.SnapshotResponse) 
 	defer caller.Hold(-pageCopiesBytes)
 	ask := func(ctx context.Context, request *v1.Request) (*v1.Response, error) {
 		response, err := s.do(ctx, request)
-		for tries := 0; status.Code(err) == codes.Unavailable && tries < 100; tries++ {
+		for tries := 0; status.Code(err) == codes.Unavailable && tries < 400; tries++ { // which outlasts the slices of the largest deletion
 			time.Sleep(50 * time.Millisecond)
 			response, err = s.do(ctx, request)
 		}
