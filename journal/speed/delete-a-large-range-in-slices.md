@@ -49,7 +49,7 @@ A lease's ending has a second witness, its row with a TTL of zero. A range's has
 
 **The deletion misses its target, because of the count.** The reply says how many keys were deleted, and the index's counts may not decide an outcome. So each replica proves and visits every chunk of the range.
 In `BenchmarkEnding` that entry takes 101, 125 and 101 ms, and the longest slice 13 to 22.
-Its profile is flat: a third in proving 65,600 chunks, a third in decoding records, and a fifth in finding and fetching chunks. The hash alone takes 19 ms.
+Its profile is flat: about a quarter each in proving 65,600 chunks, in finding and fetching them, and in decoding records. The hash alone takes 19 ms.
 To fetch the next chunk while one is visited [gained nothing](fetch-a-scans-next-chunk.patch): 145, 108 and 98 ms, on a busy machine. That patch applies to the commit "kv: delete a large range or lease in slices, between other requests".
 
 **What it costs.** A mirror takes whole revisions in order, so it gets no later write until the last slice. Before, the group confirmed none in that time.
