@@ -5,12 +5,29 @@ import (
 	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
-// count returns how many keys a range has without visiting them, if it can.
+// mayPassOver reports whether a range may be answered without a visit to each key.
 //
-// Only a read may, since replicas differ in when they can, and a write's charges decide its outcome. Nor can it while
+// Only a read may, since replicas differ in when they can, and a write's charges decide its outcome. Nor may it while
 // the range may have keys that no request sees.
+func (k *recordKeeper) mayPassOver(r *pb.RangeRequest) bool {
+	return k.reading && len(r.RangeEnd) > 0 && !k.endings.mayHide(r.Key, r.RangeEnd)
+}
+
+// startOfLast returns a key from which on a range now has more keys than its limit, or else its first.
+func (k *recordKeeper) startOfLast(r *pb.RangeRequest) []byte {
+	if !k.mayPassOver(r) {
+		return r.Key
+	}
+	s := records.between(r.Key, r.RangeEnd)
+	if start := k.store.StartOfLast(r.Limit, s.from, s.to, k.withinLimit); len(start) > 0 {
+		return start[1:]
+	}
+	return r.Key
+}
+
+// count returns how many keys a range has without visiting them, if it can.
 func (k *recordKeeper) count(r *pb.RangeRequest) (keys int64, known bool) {
-	if !k.reading || len(r.RangeEnd) == 0 || k.endings.mayHide(r.Key, r.RangeEnd) {
+	if !k.mayPassOver(r) {
 		return 0, false
 	}
 	s := records.between(r.Key, r.RangeEnd)

@@ -3,7 +3,10 @@ package kv
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
+
+	"google.golang.org/protobuf/proto"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
@@ -20,6 +23,7 @@ func TestAPageCostsWhatItReturnsWithItsCount(t *testing.T) {
 	}{
 		{&pb.RangeRequest{Limit: 10}, keys + 1},
 		{&pb.RangeRequest{CountOnly: true}, keys + 1},
+		{&pb.RangeRequest{Limit: 10, SortOrder: pb.SortOrder_SORT_ORDER_DESCEND}, keys + 1},
 		{&pb.RangeRequest{Limit: 10, MinModRevision: 1}, keys + 1},
 		{&pb.RangeRequest{Limit: 10, Revision: then}, keys},
 		{&pb.RangeRequest{CountOnly: true, Revision: then + 2}, keys + 2},
@@ -52,6 +56,12 @@ func TestACountIsTheLengthOfTheWholeList(t *testing.T) {
 		request.Limit = 1
 		if got := r.must(request).GetRange().Count; got != int64(want) {
 			t.Fatalf("%v: %d keys, want %d", request, got, want)
+		}
+		all := r.must(&pb.RangeRequest{Key: request.Key, RangeEnd: request.RangeEnd}).GetRange().Kvs
+		slices.Reverse(all)
+		last := &pb.RangeRequest{Key: request.Key, RangeEnd: request.RangeEnd, Limit: 1 << random.IntN(12), SortOrder: pb.SortOrder_SORT_ORDER_DESCEND}
+		if got := r.must(last).GetRange(); !proto.Equal(got, &pb.RangeResponse{Kvs: all[:min(len(all), int(last.Limit))], More: len(all) > int(last.Limit), Count: int64(len(all))}) {
+			t.Fatalf("%v: %.200v", last, got)
 		}
 		if _, known := r.Machine.keys.count(request); known {
 			quick++

@@ -38,4 +38,4 @@ A count verifies the seal of each page that it uses, and that page's sum against
 - **In a write.** A load leaves the chunks uncounted, so that it is no slower, and the scrub counts them. Replicas therefore differ in what they know, and a write's charges must not.
 - For about one pass of the scrub after a replica has read its state, and while the keys of a large lease are being deleted.
 - At a past revision, if the history since is more work than the range, or has a gap.
-- With a sort other than by ascending key, which must see every key anyway.
+- With a sort other than by key. For the highest few keys, the store walks back chunk by chunk until it has enough, and the scan begins there; that is only at the present revision, and with no filter.

@@ -181,6 +181,27 @@ func (s *Store) Scan(from, to []byte, visit func(key, value []byte) bool) {
 	}
 }
 
+// StartOfLast returns a key from which on [from, to) has more than so many keys, but at most a chunk more. If the range
+// has too few, or goOn stops the search, that is from.
+// Its bytes stay valid as long as a result of Get. It is not for use in a Run.
+func (s *Store) StartOfLast(keys int64, from, to []byte, goOn func() bool) []byte {
+	if s.err != nil || len(to) == 0 {
+		return from
+	}
+	defer s.catch()
+	for below(from, to) && goOn() {
+		c := s.prove(s.slotBefore(to))
+		check(bytes.Compare(c.low, to) < 0 && (len(c.high) == 0 || bytes.Compare(to, c.high) <= 0), "the index leads to the wrong neighbor")
+		_, end := c.seek(to)
+		if keys -= int64(countRecords(c.data[c.start:end])); bytes.Compare(c.low, from) <= 0 {
+			break
+		} else if to = c.low; keys < 0 {
+			return to
+		}
+	}
+	return from
+}
+
 // Watch calls a function that only reads, and reports whether all that its scans visited was intact
 // throughout. A chunk is proved before its visit, and while it is watched, hashed again afterwards.
 func (s *Store) Watch(read func()) (steady bool) {
