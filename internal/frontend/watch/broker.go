@@ -93,6 +93,7 @@ type Broker struct {
 	checksum uint64        // of those two
 	advanced chan struct{} // if not nil, is closed when index next moves
 	fed      bool          // whether the feed delivered changes since the last poll
+	anyLarge bool          // whether the large reader has work; each plan of the other finds that anew
 	watchers *registry
 	streams  map[*Stream]struct{}
 	rota     rota

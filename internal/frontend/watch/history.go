@@ -2,6 +2,7 @@ package watch
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -19,6 +20,8 @@ const (
 	reach = 1 << 17
 	// maxPartsBytes bounds the keys in a request.
 	maxPartsBytes = 256 << 10
+	// manyEvents cost the state machine as much as to pass over 16,000 others.
+	manyEvents = 256
 	// A read that keeps failing holds up all others. After stalledAfter its watchers' streams are
 	// ended, so that their clients can resume on another replica.
 	stalledAfter = 15 * time.Second
@@ -38,6 +41,8 @@ type reader struct {
 	turn   uint
 	swept  int64
 	effort effort
+	// exact is set from a read with many events until no watcher waits: see [reading.narrow].
+	exact bool
 }
 
 // A reading is one read of history, for all the watchers that it can serve.
@@ -51,6 +56,21 @@ type reading struct {
 
 func (r *reading) prevKV() bool {
 	return slices.ContainsFunc(r.watchers, func(w *watcher) bool { return w.spec.PrevKV })
+}
+
+// narrow keeps the watchers that are furthest behind, and no more than a request can name. Otherwise it would name ranges with
+// others' keys between theirs, and an event costs far more than a second pass over history.
+func (r *reading) narrow() {
+	slices.SortStableFunc(r.watchers, func(a, b *watcher) int { return cmp.Compare(a.unread(), b.unread()) })
+	named, room := map[[2]string]bool{}, maxPartsBytes
+	r.watchers = slices.DeleteFunc(r.watchers, func(w *watcher) bool {
+		keys := [2]string{w.start, w.end}
+		if size := len(w.start) + len(w.end) + 2*binary.MaxVarintLen64; !named[keys] && (size <= room || len(named) == 0) {
+			named[keys], room = true, room-size
+		}
+		return !named[keys]
+	})
+	r.starters = slices.DeleteFunc(r.starters, func(w *watcher) bool { return !named[[2]string{w.start, w.end}] })
 }
 
 // blame handles a read whose first revision had too many bytes of events in a range of keys. It
@@ -102,6 +122,7 @@ func (b *Broker) serve(h *reader, r *reading) {
 		_ = b.barrier(b.life, b.backend, b.mutex.Lock, func(*standing) {})
 		return
 	}
+	h.exact = h.exact || err == nil && len(p.changes) > manyEvents
 	rest := b.handOut(r, p, err)
 	for half := range slices.Chunk(rest, max((len(rest)+1)/2, 1)) {
 		b.unseen[h.goroutine].Store(0)
@@ -117,10 +138,15 @@ func (b *Broker) serve(h *reader, r *reading) {
 func (b *Broker) plan(h *reader) *reading {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	if h.goroutine == readingLarge && !b.anyLarge {
+		return nil
+	}
 	var waiting []*watcher
+	b.anyLarge = false
 	for _, s := range b.restless {
 		if len(s.behind) > 0 && s.mayReadHistory() {
 			for w := range s.behind {
+				b.anyLarge = b.anyLarge || w.awaitsLarge()
 				if w.verify(); len(w.pages) < pagesAhead && w.unread() < w.live && w.awaitsLarge() == (h.goroutine == readingLarge) {
 					waiting = append(waiting, w)
 				}
@@ -128,6 +154,7 @@ func (b *Broker) plan(h *reader) *reading {
 		}
 	}
 	if len(waiting) == 0 {
+		h.exact = false
 		return nil
 	}
 	r := &reading{epoch: b.epoch, first: h.start(waiting), until: b.index + 1}
@@ -139,6 +166,9 @@ func (b *Broker) plan(h *reader) *reading {
 				r.starters = append(r.starters, w)
 			}
 		}
+	}
+	if h.exact {
+		r.narrow()
 	}
 	return r
 }
@@ -263,7 +293,7 @@ func (b *Broker) leaveLarge(r *reading, beginning *page) error {
 	r.watchers, r.starters = nil, nil
 	for _, w := range watchers {
 		if w.stream.charge(readWork); beginning.concerns(w) {
-			w.large = r.first
+			w.large, b.anyLarge = r.first, true
 		} else if r.watchers = append(r.watchers, w); w.unread() == r.first {
 			r.starters = append(r.starters, w)
 		}
@@ -293,8 +323,9 @@ func (b *Broker) request(r *reading, step int64, effort uint32) (*v1.Request, er
 // parts encodes key ranges that cover the watchers' keys. If there are very many ranges, it merges
 // neighbours.
 func parts(watchers []*watcher) []byte {
-	sorted := slices.SortedFunc(slices.Values(watchers), byStart)
-	var bounds []string
+	sorted := slices.Clone(watchers)
+	slices.SortFunc(sorted, byStart)
+	bounds := make([]string, 0, 2*len(sorted))
 	for _, w := range sorted {
 		if last := len(bounds) - 1; last < 0 || !before([]byte(w.start), bounds[last]) {
 			bounds = append(bounds, w.start, w.end)
@@ -302,14 +333,21 @@ func parts(watchers []*watcher) []byte {
 			bounds[last] = further(bounds[last], w.end)
 		}
 	}
+	var encoded []byte
 	for step := 2; step < 2*len(bounds); step *= 2 {
-		var encoded []byte
+		if 2*(len(bounds)/step+1) > kvapi.MaxHistoryBounds {
+			continue
+		}
+		encoded = encoded[:0]
 		for group := range slices.Chunk(bounds, step) {
 			if encoded = kvapi.AppendBound(encoded, group[0]); group[len(group)-1] != unbounded {
 				encoded = kvapi.AppendBound(encoded, group[len(group)-1])
 			}
+			if len(encoded) > maxPartsBytes {
+				break
+			}
 		}
-		if len(encoded) <= maxPartsBytes && 2*(len(bounds)/step+1) <= kvapi.MaxHistoryBounds {
+		if len(encoded) <= maxPartsBytes {
 			return encoded
 		}
 	}

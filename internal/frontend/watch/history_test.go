@@ -13,6 +13,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
@@ -93,6 +94,42 @@ func TestThousandsOfWatchesShareTheirReads(t *testing.T) {
 		}
 		watching.Wait()
 		s.expectPace(2)
+	})
+}
+
+// A gateway's controllers watch a twelfth of the keys, all of which have changed. Theirs are too many to name in one read.
+func TestWatchesOfScatteredKeysReadFewOfOthersEvents(t *testing.T) {
+	slow.Test(t)
+	const watched, stride = 3000, 12
+	tell(t, func(s *fixture) {
+		key := func(i int) string { return fmt.Sprintf("%0160d", i) }
+		s.with(func() { s.silent, s.roundTrip = true, slowRead })
+		for batch := range slices.Chunk(rand.New(rand.NewPCG(1, 1)).Perm(watched*stride), 128) {
+			var keys []string
+			for _, i := range batch {
+				keys = append(keys, key(i))
+			}
+			s.put(nil, keys...)
+		}
+		began := time.Now()
+		var watching sync.WaitGroup
+		for i := range watched {
+			watching.Go(func() {
+				err := s.broker.Visit(s.Context(), Spec{Key: []byte(key(i * stride)), StartRevision: 2}, func(r *Response) (bool, error) {
+					if r.Kind != Created && (len(r.Events) != 1 || string(r.Events[0].Kv.Key) != key(i*stride)) {
+						return false, fmt.Errorf("it got %+v", r)
+					}
+					return r.Kind == Created, nil
+				})
+				if err != nil {
+					s.Error(err)
+				}
+			})
+		}
+		watching.Wait()
+		if s.Logf("%d reads gave %d events in %v", s.historyReads, s.eventsRead, time.Since(began)); s.eventsRead > 3*watched {
+			s.Error("that is too many")
+		}
 	})
 }
 
