@@ -34,6 +34,10 @@ type Config struct {
 	// replica. See journal/protocol/members-change-by-signed-manifests.md.
 	OnlyEndpoints bool
 
+	// ForReserve is for a program that restores a reserve, which answers nobody else until it is filled. It is
+	// off because such a client cannot use the old site afterwards. See journal/protocol/a-reserve-bears-its-groups-id.md.
+	ForReserve bool
+
 	// TLS secures the connections; see [LoadTLS]. If it is nil they are plain
 	// text, unless an endpoint begins with https://.
 	TLS *tls.Config

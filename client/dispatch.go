@@ -58,6 +58,9 @@ func (c *Client) begin(ctx context.Context, request *pb.Request, awaited bool, d
 		c.finish(call, nil, ErrBusy)
 	default:
 		call.floor = c.witness.newest
+		if c.config.ForReserve {
+			request.ForReserve = c.forReserve()
+		}
 		c.session.encode(call, request)
 		c.dispatch(call, now)
 	}

@@ -72,7 +72,8 @@ func (c *Client) probed(reply *pb.Reply, from *connection, repairing bool, now t
 	prompt := now.Sub(from.probe.sent) < c.hedge.patience()
 	from.probe = probe{}
 	response, err := pb.UnwrapResponse(reply.Wrapped, probeRequest)
-	if prompt && !repairing && err == nil && response.Err() == nil && from.replica.connection == from {
+	current := stampOf(response).Epoch >= c.witness.newest.Epoch // A site that a reserve has succeeded never is.
+	if prompt && current && !repairing && err == nil && response.Err() == nil && from.replica.connection == from {
 		from.replica.failures, from.replica.trouble = 0, nil
 		c.replicas.promote(from.replica, now)
 	}

@@ -87,7 +87,7 @@ func (c *Client) enrol(call *call, now time.Time) bool {
 func (c *Client) openSession(now time.Time) {
 	c.session.opening = &call{
 		ctx: c.life, deadline: now.Add(c.config.Timeout), floor: c.witness.newest,
-		request: pb.WrapRequest(&pb.Request{Op: &pb.Request_SessionOpen{SessionOpen: &pb.SessionOpenRequest{}}}),
+		request: pb.WrapRequest(&pb.Request{ForReserve: c.forReserve(), Op: &pb.Request_SessionOpen{SessionOpen: &pb.SessionOpenRequest{}}}),
 		done:    func(*pb.Response, error) {},
 	}
 	c.calls.add(c.session.opening)
@@ -129,7 +129,7 @@ func (c *Client) report(now time.Time) {
 	}
 	report := &call{
 		ctx: c.life, deadline: now.Add(c.config.Timeout), floor: c.witness.newest,
-		request: pb.WrapRequest(&pb.Request{Op: &pb.Request_SessionClose{SessionClose: ended}}),
+		request: pb.WrapRequest(&pb.Request{ForReserve: c.forReserve(), Op: &pb.Request_SessionClose{SessionClose: ended}}),
 		done: func(_ *pb.Response, err error) {
 			c.mutex.Lock()
 			defer c.unlock()
@@ -155,7 +155,7 @@ func (c *Client) closeSession(now time.Time) (wait func()) {
 	ctx, answered := context.WithTimeout(c.life, farewellTime)
 	farewell := &call{
 		ctx: ctx, floor: c.witness.newest,
-		request: pb.WrapRequest(&pb.Request{Op: &pb.Request_SessionClose{SessionClose: &pb.SessionCloseRequest{Id: s.id, Epoch: s.epoch}}}),
+		request: pb.WrapRequest(&pb.Request{ForReserve: c.forReserve(), Op: &pb.Request_SessionClose{SessionClose: &pb.SessionCloseRequest{Id: s.id, Epoch: s.epoch}}}),
 		done:    func(*pb.Response, error) { answered() },
 	}
 	c.calls.add(farewell)
@@ -190,4 +190,12 @@ func (c *Client) sessionEnded(a *attempt, code pb.Error, now time.Time) {
 		c.session.release(call.ticket)
 		call.ticket = ticket{}
 	}
+}
+
+// forReserve returns the mark that each of the client's requests bears, or nil.
+func (c *Client) forReserve() *pb.ForReserve {
+	if c.config.ForReserve {
+		return new(pb.ForReserve)
+	}
+	return nil
 }

@@ -93,6 +93,7 @@ below](#terms) at hand. Then, for the main ideas in half an hour:
 | [A replica keeps its manifest beside its keys](protocol/a-replica-keeps-its-manifest-beside-its-keys.md) | With the data, two wipes of five revive the first three. |
 | [A name is a seat, and a tenure tells its holders apart](protocol/a-name-is-a-seat.md) | Twelve names last for ever, and `[[replicas]]` stays. |
 | [Each part of the consensus node writes only itself](protocol/each-part-writes-only-itself.md) | From 211 methods on one type to 68, with a test as the guard and equal traces as the evidence. |
+| [A reserve bears its group's id, and its clock leads by 30 days](protocol/a-reserve-bears-its-groups-id.md) | Clients already refuse a lower stamp, so they needed no new rule. Formats 6 and 7 never talk, and an upgrade stalls once. |
 
 ## Storage and state
 

@@ -55,7 +55,7 @@ func (f *goOnFlags) run(command *cobra.Command, _ []string) error {
 	if err := learnMembers(command.Context(), authority); err != nil {
 		return err
 	}
-	order := goon.Command{Authority: authority.Signer(), Group: authority.Group.GroupName(), Out: command.OutOrStdout()}
+	order := goon.Command{Authority: authority.Signer(), Group: authority.Group.SiteName(), Out: command.OutOrStdout()}
 	for _, name := range f.dead {
 		seat := authority.Seat(name)
 		if seat < 0 {

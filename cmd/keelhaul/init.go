@@ -18,6 +18,7 @@ import (
 
 func initCommand() *cobra.Command {
 	var plan config.Plan
+	var reserveFor string
 	command := &cobra.Command{
 		Use:   "init --dir DIR",
 		Short: "Make a group's configurations, credentials and first state",
@@ -27,12 +28,18 @@ its machine; a replacement machine gets the first two only.
 
 With P = base-port + 10*(N-1), it serves clients on P, peers on P+1 and HTTP on P+2.
 
-No replica needs DIR/authority/. Keep it safe: "keelhaul cert" signs with its key.`,
+No replica needs DIR/authority/. Keep it safe: "keelhaul cert" signs with its key.
+
+A reserve has the old group's authority, sizes, and id for clients. Once it has been restored,
+that group's clients move to it if they can reach it. See docs/RECOVERY.md.`,
 		Example: "  keelhaul init --dir north --replicas 3 --hosts 10.0.0.1,10.0.0.2,10.0.0.3",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if len(plan.Hosts) > 1 && !command.Flags().Changed("replicas") {
 				plan.Replicas = len(plan.Hosts)
+			}
+			if plan.Reserve = command.Flags().Changed("reserve-for"); plan.Reserve {
+				plan.Authority = cmp.Or(reserveFor, ".")
 			}
 			if plan.Authority != "" {
 				if err := learnRevocations(command.Context(), command.OutOrStdout(), plan.Authority); err != nil {
@@ -50,6 +57,8 @@ No replica needs DIR/authority/. Keep it safe: "keelhaul cert" signs with its ke
 	command.Flags().StringSliceVar(&plan.Hosts, "hosts", nil, "each replica's host, in order (default: all on 127.0.0.1)")
 	command.Flags().StringVar(&plan.Region, "name", "", "the name that the group is shown by (default: that of DIR)")
 	command.Flags().StringVar(&plan.Authority, "authority", "", "keep the authority of the group in this directory, so that its clients' certificates stay good")
+	command.Flags().StringVar(&reserveFor, "reserve-for", "", "make a successor for the group in this directory, which serves nobody until a restore has filled it")
+	command.MarkFlagsMutuallyExclusive("authority", "reserve-for")
 	// Both are off by default: config.Config says what they gain, and when to use them.
 	command.Flags().BoolVar(&plan.InsecureClients, "insecure-clients", false, "let clients use plain text, with all rights, on any address")
 	command.Flags().BoolVar(&plan.SecureClients, "secure-clients", false, "make clients use TLS and a certificate on loopback too")
@@ -87,6 +96,9 @@ func describeGroup(out io.Writer, dir string, configs []*config.Config) error {
 		fmt.Fprintf(table, "%s\t%s\tkeelhaul serve --config %s\n", c.Name, c.ClientURL(seat), config.Path(dir, seat))
 	}
 	fmt.Fprintf(table, "\nA client with KEELHAUL_GROUP=%s uses no other group.\n", configs[0].GroupName())
+	if configs[0].Succession > 0 {
+		fmt.Fprintf(table, "It is a reserve, and serves nobody until \"keelhaul restore\" has filled it. Practise with --drill.\n")
+	}
 	if slices.ContainsFunc(configs, (*config.Config).ClientsNeedTLS) {
 		fmt.Fprintf(table, "\nClients need TLS: ca.crt, client.crt and client.key in %s give all rights.\n\"keelhaul cert issue\" makes certificates with fewer.\n", config.ClientKeys(dir))
 	}

@@ -42,7 +42,7 @@ To try it, run "keelhaul up" and then any etcd client.`,
 		return fmt.Errorf("%w; see %q", err, command.CommandPath()+" --help")
 	})
 	root.AddCommand(cli.Commands()...)
-	root.AddCommand(initCommand(), serveCommand(), gatewayCommand(), upCommand(), statusCommand(), goOnCommand(), lastWordsCommand(), memberCommand(), certCommand(), trustCommand(), roleCommand(), bundleCommand(), joinCommand(), exportCommand(), versionCommand())
+	root.AddCommand(initCommand(), serveCommand(), gatewayCommand(), upCommand(), statusCommand(), goOnCommand(), retireCommand(), lastWordsCommand(), memberCommand(), certCommand(), trustCommand(), roleCommand(), bundleCommand(), joinCommand(), exportCommand(), versionCommand())
 	guardFlags(root)
 	// Scripts override its flags by repeating them, and its report says what applied.
 	root.AddCommand(bench.Command())

@@ -89,7 +89,10 @@ type view struct {
 	RepairBytes                         uint64   `json:"repair_bytes"`
 	DiskTrouble                         string   `json:"disk_trouble"`
 	DamagedFiles                        []string `json:"damaged_files"`
-	Group, Region                       string
+	Group, Region, Version              string
+	Succession                          uint8
+	DiskFormat                          int `json:"disk_format"`
+	WireFormat                          int `json:"wire_format"`
 	Voters, Addresses, Gateways         []string
 	// The rest is a gateway's.
 	Gateway                     bool
@@ -187,6 +190,7 @@ func showTable(out io.Writer, views []view) error {
 	for _, reason := range slices.Sorted(maps.Keys(refusing)) {
 		fmt.Fprintf(table, "%s: %s\n", strings.Join(refusing[reason], " "), reason)
 	}
+	showPrograms(table, views)
 	for _, v := range views {
 		if len(v.Gateways) > 0 {
 			fmt.Fprintf(table, "%s: its gateways are %s\n", v.Name, strings.Join(v.Gateways, ", "))
@@ -199,6 +203,31 @@ func showTable(out io.Writer, views []view) error {
 		}
 	}
 	return table.Flush()
+}
+
+// showPrograms names each replica's program and formats, unless they are all the same.
+func showPrograms(out io.Writer, views []view) {
+	running, wires := map[string][]string{}, map[int]bool{}
+	for _, v := range views {
+		if v.err != nil {
+			continue
+		}
+		formats := fmt.Sprintf("disk format %d, wire format %d", v.DiskFormat, v.WireFormat)
+		if v.WireFormat == 0 {
+			formats = "an earlier program, whose formats `keelhaul version` names on its machine"
+		}
+		program := fmt.Sprintf("keelhaul %s, %s", v.Version, formats)
+		running[program], wires[v.WireFormat] = append(running[program], v.Name), true
+	}
+	if len(running) < 2 {
+		return
+	}
+	for _, program := range slices.Sorted(maps.Keys(running)) {
+		fmt.Fprintf(out, "%s: %s\n", strings.Join(running[program], " "), program)
+	}
+	if len(wires) > 1 {
+		fmt.Fprintln(out, "Replicas of different wire formats do not hear each other, so only a side with a majority serves. See Upgrade in docs/OPERATIONS.md.")
+	}
 }
 
 func showGateways(out io.Writer, views []view) error {

@@ -23,6 +23,14 @@ type groupView struct {
 
 func titleOf(region, id string) string { return strings.TrimPrefix(region+", group "+id, ", ") }
 
+// siteOf tells a reserve from the group whose id it has.
+func siteOf(id string, succession uint8) string {
+	if succession == 0 {
+		return id
+	}
+	return fmt.Sprintf("%s (successor %d)", id, succession)
+}
+
 func (f *statusFlags) survey(command *cobra.Command) ([]groupView, error) {
 	if len(f.addresses) > 0 {
 		return surveyAddresses(command.Context(), f.addresses), nil
@@ -44,7 +52,7 @@ func (f *statusFlags) survey(command *cobra.Command) ([]groupView, error) {
 			path = c.Region + " in " + path
 		}
 		asking.Go(func() {
-			groups[i] = groupView{titleOf(path, c.GroupName()), surveyGroup(command.Context(), c)}
+			groups[i] = groupView{titleOf(path, siteOf(c.GroupName(), c.Succession)), surveyGroup(command.Context(), c)}
 		})
 	}
 	return groups, nil
@@ -66,8 +74,8 @@ func surveyGroup(ctx context.Context, c *config.Config) []view {
 	}
 	views := survey(ctx, replicas)
 	for i, v := range views {
-		if r := replicas[i]; v.Group != "" && v.Group != c.GroupName() {
-			views[i] = view{Name: r.Name, State: "other-group", err: fmt.Errorf("a replica of group %s answers at %s", v.Group, r.HTTP)}
+		if r := replicas[i]; v.Group != "" && (v.Group != c.GroupName() || v.Succession != c.Succession) {
+			views[i] = view{Name: r.Name, State: "other-group", err: fmt.Errorf("a replica of group %s answers at %s", siteOf(v.Group, v.Succession), r.HTTP)}
 		}
 		views[i].Group, views[i].Region, views[i].standby = c.GroupName(), c.Region, members[i].Standby
 	}
@@ -91,9 +99,9 @@ func surveyAddresses(ctx context.Context, addresses []string) (groups []groupVie
 			silent = append(silent, v)
 			continue
 		}
-		i := slices.IndexFunc(groups, func(g groupView) bool { return g.views[0].Group == v.Group })
+		i := slices.IndexFunc(groups, func(g groupView) bool { return g.views[0].Group == v.Group && g.views[0].Succession == v.Succession })
 		if i < 0 {
-			i, groups = len(groups), append(groups, groupView{title: titleOf(v.Region, v.Group)})
+			i, groups = len(groups), append(groups, groupView{title: titleOf(v.Region, siteOf(v.Group, v.Succession))})
 		}
 		groups[i].views = append(groups[i].views, v)
 	}

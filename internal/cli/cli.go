@@ -70,7 +70,7 @@ func connected(command *cobra.Command, action func(*run) error) *cobra.Command {
 		if err := r.connect(); err != nil {
 			return advise(err)
 		}
-		defer r.Close()
+		defer func() { r.Close() }() // An action may replace the client.
 		return advise(action(r))
 	}
 	return command

@@ -82,8 +82,9 @@ the last by --at. The group is also given the mirror's latest revocations.`,
 	command.Flags().StringVar(&part.prefix, "prefix", "", "restore only the keys that begin with this")
 	command.Flags().BoolVar(&part.dryRun, "dry-run", false, "with --prefix, list what would change, and change nothing")
 	command.Flags().BoolVar(&part.notCounters, "not-counters", false, "with --prefix, say that no producer adds to the numbers there, as with setpoints")
+	command.Flags().BoolVar(&allowed.drill, "drill", false, drillUsage)
 	addReplaceFlag(command, &allowed.replace)
-	command.MarkFlagsMutuallyExclusive("check", "prefix", "revocations-only")
+	command.MarkFlagsMutuallyExclusive("check", "prefix", "revocations-only", "drill")
 	return command
 }
 
@@ -102,7 +103,7 @@ func addReplaceFlag(command *cobra.Command, replace *bool) {
 
 // consent is what the user has allowed a restore to do.
 type consent struct {
-	replace bool
+	replace, drill bool
 	// group is the one whose backup is expected, if it was named.
 	group string
 }
@@ -131,8 +132,14 @@ func (c consent) stranger(summary *pb.Summary, own uint64) error {
 // takes returns an error if the group is not to be given a backup. It only spares work, and explains:
 // the group itself checks that it is empty, in the step that closes it.
 func (r *run) takes(summary *pb.Summary, allowed consent) error {
+	if err := r.meetReserve(); err != nil {
+		return err
+	}
 	response, err := r.state()
 	if err != nil {
+		return err
+	}
+	if err := allowed.suitsReserve(response.GetStatus(), summary, r.Group()); err != nil {
 		return err
 	}
 	switch state, stranger := response.GetStatus(), allowed.stranger(summary, r.Group()); {
@@ -156,6 +163,9 @@ func (r *run) restore(pages backup.Pages, verified *backup.Verified, allowed con
 		return err
 	}
 	pages = r.withBar("restoring", summary.Keys, pages)
+	if allowed.drill {
+		return r.drill(summary, verified.Final(pages))
+	}
 	restore := backup.Fill
 	if allowed.replace && allowed.stranger(summary, r.Group()) == nil {
 		restore = backup.Restore

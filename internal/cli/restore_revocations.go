@@ -101,7 +101,7 @@ func (v *revocations) give(r *run, lists [][]byte) (failure error) {
 		return err
 	}
 	for _, signed := range lists {
-		if signed, err = v.sparingReplicas(signed, own); err == nil {
+		if signed, err = v.sparingReplicas(signed, own, r.config.ForReserve); err == nil {
 			_, err = r.revoke(signed)
 		}
 		failure = errors.Join(failure, err)
@@ -111,14 +111,15 @@ func (v *revocations) give(r *run, lists [][]byte) (failure error) {
 
 // sparingReplicas returns a list that shuts out none of a group's own replicas. A list names them by seat, so
 // what was said of r2 at the lost site would hit the r2 of this one. Only the authority can sign a list without those lines.
-func (v *revocations) sparingReplicas(signed []byte, own *rights.Revocations) ([]byte, error) {
+func (v *revocations) sparingReplicas(signed []byte, own *rights.Revocations, toReserve bool) ([]byte, error) {
 	list, err := rights.ReadUnverified(signed)
 	if err != nil {
 		return nil, err
 	}
 	var peers, seats []string
 	for seat := range protocol.Seat(protocol.MaxSeats) {
-		if name := config.PeerName(int(seat)); !own.CoversName(list, name) {
+		name := config.PeerName(int(seat))
+		if harmless := toReserve && list.Below[name] < config.ReserveGeneration; !harmless && !own.CoversName(list, name) {
 			peers, seats = append(peers, name), append(seats, seat.String())
 		}
 	}

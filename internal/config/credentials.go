@@ -31,6 +31,7 @@ type Credentials struct {
 	ServerCertificate tls.Certificate
 	Dir               string // the keys directory
 
+	succession  uint8
 	identity    identity
 	revocations []byte
 	// listed is that list decoded, and spareListed is the one in the authority's spare copy.
@@ -163,7 +164,10 @@ func (f keyFiles) verify() (loaded Credentials, err error) {
 		return loaded, errors.New("secret is not the one that peer.crt was signed for")
 	}
 	hashKey, ok := f.secret(hashKeyFile)
-	if !ok || groupOf(hashKey[:]) != loaded.identity.group {
+	if ok {
+		loaded.succession, ok = successionOf(loaded.identity.group, hashKey[:])
+	}
+	if !ok {
 		return loaded, errors.New(hashKeyFile + " is damaged, or belongs to another group")
 	}
 	loaded.HashKey = checksum.NewKey(hashKey)

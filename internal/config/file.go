@@ -26,6 +26,7 @@ import (
 type file struct {
 	Name             string    `toml:"name"`
 	Group            string    `toml:"group"`
+	Succession       uint8     `toml:"succession"`
 	Region           string    `toml:"region"`
 	DataDir          string    `toml:"data_dir"`
 	Mark             string    `toml:"mark"`
@@ -91,7 +92,7 @@ func parse(content []byte, base string) (*Config, error) {
 	if f.DataDir == "" || f.Mark == "" || f.Keys == "" {
 		return nil, errors.New("data_dir, mark and keys must all be set")
 	}
-	c := &Config{Name: f.Name, Region: f.Region, Replicas: f.Replicas, InsecureClients: f.InsecureClients, SecureClients: f.SecureClients, ShortRevisions: f.ShortRevisions}
+	c := &Config{Name: f.Name, Succession: f.Succession, Region: f.Region, Replicas: f.Replicas, InsecureClients: f.InsecureClients, SecureClients: f.SecureClients, ShortRevisions: f.ShortRevisions}
 	if c.InsecureClients && c.SecureClients {
 		return nil, errors.New("insecure_clients and secure_clients cannot both be true")
 	}
@@ -172,6 +173,15 @@ func parseSize(to *int64, setting, text string) error {
 		}
 	}
 	return fmt.Errorf(`%s is %q, but must be a size such as "64KiB", "512MiB" or "8GiB"`, setting, text)
+}
+
+// formatSize writes what parseSize has read.
+func formatSize(size int64) string {
+	unit, larger := "KiB", []string{"MiB", "GiB"}
+	for size >>= 10; len(larger) > 0 && size%1024 == 0; size >>= 10 {
+		unit, larger = larger[0], larger[1:]
+	}
+	return fmt.Sprint(size, unit)
 }
 
 // checkReplicas checks the list of addresses. A founder's begins with all the founders.

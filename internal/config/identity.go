@@ -76,6 +76,8 @@ func (id identity) check(c *Config) error {
 	switch {
 	case c.Group != id.group:
 		return fmt.Errorf("the keys in %s belong to another group; copy keys/%s from where `keelhaul init` made this group", c.Dir, c.Name)
+	case c.Succession != c.succession:
+		return fmt.Errorf("succession is %d, but the keys in %s were signed for %d; put it back as `keelhaul init` wrote it", c.Succession, c.Dir, c.succession)
 	case c.Seat != id.seat:
 		return fmt.Errorf("%s is not %s's, but %s's; correct name or keys", c.Dir, c.Name, nameOf(id.seat))
 	case c.Tenure != id.tenure:

@@ -25,6 +25,8 @@ type Plan struct {
 	InsecureClients, SecureClients bool
 	// Authority is the directory of a group whose authority this one keeps, and so its clients' certificates. Empty means a new one.
 	Authority string
+	// Reserve makes it the successor of the group in Authority: see docs/RECOVERY.md.
+	Reserve bool
 	// Region names the group. Empty means the name of Dir, if that is a valid one.
 	Region string
 }
@@ -119,18 +121,25 @@ func (p Plan) build(replicas []Replica, format func(*Config) error) (configs []*
 	rand.Read(hashKey[:])
 	group := groupOf(hashKey[:])
 	shared := keyFiles{"secret": fmt.Appendf(nil, "%x\n", secret), hashKeyFile: fmt.Appendf(nil, "%x\n", hashKey)}
-	settings := file{Group: hex.EncodeToString(group[:]), Region: p.Region, InsecureClients: p.InsecureClients, SecureClients: p.SecureClients, ShortRevisions: true, Replicas: replicas}
+	settings := file{Region: p.Region, InsecureClients: p.InsecureClients, SecureClients: p.SecureClients, ShortRevisions: true, Replicas: replicas}
 
 	var w writer
 	authority := &Authority{dir: p.Dir}
 	if p.Authority == "" {
 		authority.self = w.issue(filepath.Join(p.Dir, "authority", "ca"), issued{}, authorityTemplate(group))
-	} else {
-		authority.self, settings.ShortRevisions = w.copyAuthority(p.Authority, p.Dir)
+	} else if old := w.copyAuthority(p.Authority, p.Dir); old != nil {
+		// Its backup is likely to be restored here.
+		authority.self, settings.ShortRevisions = old.self, old.Group.ShortRevisions
+		if p.Reserve {
+			group, settings.Succession, err = old.Group.successor(hashKey[:])
+			w.keepError(err)
+			p.inherit(&settings, old.Group)
+		}
 	}
 	if w.err != nil {
 		return nil, w.err
 	}
+	settings.Group = hex.EncodeToString(group[:])
 	for seat, r := range replicas {
 		authority.writeSeat(&w, identity{group: group, seat: seat, founders: len(replicas), secret: fingerprint(secret)}, r, settings, shared)
 		w.keepError(os.Mkdir(filepath.Join(p.Dir, r.Name), 0o700))
@@ -155,12 +164,19 @@ func (p Plan) build(replicas []Replica, format func(*Config) error) (configs []*
 	return configs, w.sync()
 }
 
-// copyAuthority copies another group's key, its record of clients and its revocations. It also returns
-// that group's short_revisions, since its backup is likely to be restored here.
-func (w *writer) copyAuthority(from, to string) (self issued, shortRevisions bool) {
+// inherit gives a reserve the room that the old group has, and lets in the same clients unless the plan says otherwise.
+func (p Plan) inherit(settings *file, old *Config) {
+	settings.Quota, settings.History, settings.ConnectionMemory = formatSize(old.Quota), formatSize(old.History), formatSize(old.ConnectionMemory)
+	if !p.InsecureClients && !p.SecureClients {
+		settings.InsecureClients, settings.SecureClients = old.InsecureClients, old.SecureClients
+	}
+}
+
+// copyAuthority copies another group's key, its record of clients and its revocations. It returns nil if it cannot open them.
+func (w *writer) copyAuthority(from, to string) *Authority {
 	old, err := OpenAuthority(from)
 	if w.keepError(err); err != nil {
-		return issued{}, false
+		return nil
 	}
 	files := os.DirFS(filepath.Join(from, "authority"))
 	w.keepError(fs.WalkDir(files, ".", func(name string, entry fs.DirEntry, err error) error {
@@ -171,5 +187,5 @@ func (w *writer) copyAuthority(from, to string) (self issued, shortRevisions boo
 		w.write(filepath.Join(to, "authority", name), content, 0o600)
 		return err
 	}))
-	return old.self, old.Group.ShortRevisions
+	return old
 }

@@ -73,7 +73,7 @@ func (c *Config) installedManifest() string { return filepath.Join(c.Dir, Manife
 func (c *Config) keptManifest() string      { return c.kept(ManifestFile) }
 
 func (c *Config) kept(file string) string {
-	return filepath.Join(c.Dir+KeptSuffix, c.GroupName()+"."+file)
+	return filepath.Join(c.Dir+KeptSuffix, c.SiteName()+"."+file)
 }
 
 // KeptSuffix makes the name of that directory from the name of the keys directory.
@@ -140,7 +140,7 @@ func (c *Config) openManifest(text []byte) *manifest.Manifest {
 	if len(text) == 0 || c.AuthorityKey == nil {
 		return nil
 	}
-	m, err := manifest.Open(userfile.Lines(text), c.GroupName(), c.AuthorityKey)
+	m, err := manifest.Open(userfile.Lines(text), c.SiteName(), c.AuthorityKey)
 	if isReplica := c.identity != (identity{}); err != nil || isReplica && !m.Suffices(protocol.Seat(c.Seat), c.Tenure) {
 		return nil
 	}

@@ -53,7 +53,7 @@ func (c *Config) own() Replica {
 
 // founding returns manifest 0, as far as the configuration knows it.
 func (c *Config) founding() *manifest.Manifest {
-	m := &manifest.Manifest{Group: c.GroupName()}
+	m := &manifest.Manifest{Group: c.SiteName()}
 	for _, r := range c.Replicas {
 		if r.Tenure == "" {
 			m.Members = append(m.Members, manifest.Member{Seat: protocol.Seat(SeatNamed(r.Name)), Addresses: r.Addresses})

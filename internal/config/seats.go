@@ -190,7 +190,8 @@ func (a *Authority) writeKeys(w *writer, id identity, shared keyFiles, configura
 		return
 	}
 	keys, latest := a.Keys(nameOf(id.seat)), a.Replica(id.seat)
-	var generation uint64
+	generation := firstGeneration(id, shared)
+	latest.Generation = max(latest.Generation, generation)
 	if _, err := os.Stat(keys); err == nil || revocations.Revokes(&latest) {
 		generation = revocations.Next(&latest, time.Now())
 	}

@@ -67,6 +67,9 @@ func (env *environment) tick(own Time, peers []Time) {
 
 func (c *clock) now() Time { return min(max(c.median, Built), Built+50*Year) }
 
+// unled returns the median as a time of day, without a reserve's lead.
+func (c *clock) unled(lead Time) Time { return c.median - min(lead, c.median) }
+
 // horizon is what a counter could reach a century from now, at one era a second and a million
 // of everything else. The horizon moves faster than the counters, so a sane group never reaches
 // it. A value beyond the horizon is ignored even if it is signed, so no counter can overflow.

@@ -108,11 +108,11 @@ func (n *Node) View() View {
 		Log:     len(log.chain) + len(log.unlinked),
 		Size:    n.applier.Size, Settling: n.applier.Settling, Cold: n.applier.Cold,
 		Beat: env.beat, NewsAge: peers.newsAge(env), ResetWaits: n.resets.patience(env, peers),
-		Clock: env.clock.median, ClockSkew: time.UnixMicro(int64(env.clock.own)).Sub(time.UnixMicro(int64(env.clock.median))),
+		Clock: env.clock.unled(env.Lead), ClockSkew: time.UnixMicro(int64(env.clock.own)).Sub(time.UnixMicro(int64(env.clock.median))),
 	}
 	v.Signed, v.Applying = n.confirmer.latest, n.tentative.applied(&n.applier) < stored.Position && stored.Position <= n.tentative.sent
 	if c := &env.clock; c.readings >= env.majority() {
-		v.Earliest, v.Latest = c.median-c.high, c.median+c.low
+		v.Earliest, v.Latest = v.Clock-min(c.high, v.Clock), v.Clock+c.low
 	}
 	v.LogFull = v.Accepting && !n.applier.roomInLog(env, log.successor(env, &n.mark, &n.checkpoints))
 	v.Straggling = n.stragglers.seats(env)

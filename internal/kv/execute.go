@@ -68,6 +68,9 @@ func (m *Machine) admit(r *pb.Request, wrapped []byte, author Author, read bool)
 	if tx.client, tx.named = Owner(author).Limited(), Owner(author); !tx.named.Sane() {
 		return pb.Error_ERROR_CHECKSUM
 	}
+	if tx.keepsOut(r) {
+		return pb.Error_ERROR_RESERVE
+	}
 	work, exempt := validationWork(r, len(wrapped)), isPlainRenewal(r, len(wrapped))
 	allowed := exempt || read && isFence(r) && m.budget.allowsFence(work)
 	if !exempt && tx.hasSpent(tx.limits.ceiling()) || !m.budget.withinBudget(allowed, work, read) {
@@ -201,6 +204,7 @@ func (m *Machine) status() *pb.StatusResponse {
 		HistoryBytes:    tx.meta.historyBytes,
 		QuotaBytes:      tx.settings().QuotaBytes,
 		CompactRevision: max(tx.meta.compacted, 0),
+		Reserve:         tx.awaitsRestore(),
 	}
 }
 
@@ -220,6 +224,9 @@ func (m *Machine) appendError(buffer []byte, err error, wrappedRequest []byte) [
 	code, ok := err.(pb.Error)
 	if !ok {
 		code = pb.Error_ERROR_MALFORMED
+	}
+	if m.tx.awaitsRestore() { // whose stamp nobody may see unasked
+		return pb.AppendWrappedResponse(buffer, &pb.Response{Error: code}, wrappedRequest)
 	}
 	return m.appendResponse(buffer, &pb.Response{Error: code}, wrappedRequest)
 }

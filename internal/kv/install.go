@@ -13,20 +13,21 @@ import (
 // a store that has lost nothing. The new index is above the backup's as well.
 func (k *restoreKeeper) end(epoch *pb.Epoch, horizon uint64, whole bool) (replaced bool) {
 	epoch.Restore = k.load()
-	index := epoch.Restore.Backup.GetIndex()
+	_, index := k.floor(epoch.Restore)
 	if index < horizon {
 		epoch.Index = max(epoch.Index, index+1)
 	}
 	k.leases.endRestoreLease()
 	k.drop(restoration.all())
 	k.meta.restoring, k.meta.staged = 0, totals{}
-	if epoch.Restore.Complete = epoch.Restore.Complete && whole && index < horizon; epoch.Restore.Complete {
+	epoch.Restore.Complete = epoch.Restore.Complete && whole && index < horizon
+	if replaced = epoch.Restore.Complete && !epoch.Restore.Drill; replaced {
 		if epoch.Restore.EndsHolds {
 			k.store.Run(k.deposeForgotten)
 		}
 		k.store.Run(k.install)
 	}
-	return epoch.Restore.Complete
+	return replaced
 }
 
 func (k *restoreKeeper) dropStaged() { k.drop(allStaged) }

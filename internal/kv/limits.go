@@ -14,6 +14,8 @@ import (
 type Limits struct {
 	// Members is the group as it was founded, of which a majority ends a lease: see members.go. Default one seat.
 	Members protocol.Membership
+	// Succeeds is the id of the group for which this is a reserve, or zero: see reserve.go.
+	Succeeds uint64
 	// QuotaBytes bounds keys, values and leases, until the group votes. Default 8 GiB.
 	QuotaBytes int64
 	// HistoryBytes bounds past revisions, likewise. Default 256 MiB.
@@ -45,6 +47,7 @@ type Limits struct {
 func (l Limits) orDefaults() Limits {
 	return Limits{
 		Members:       cmp.Or(l.Members, protocol.Founding(1)),
+		Succeeds:      l.Succeeds,
 		QuotaBytes:    cmp.Or(l.QuotaBytes, 8<<30),
 		HistoryBytes:  cmp.Or(l.HistoryBytes, 256<<20),
 		Leases:        cmp.Or(l.Leases, MaxLeases),

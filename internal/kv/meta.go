@@ -56,9 +56,13 @@ type meta struct {
 	format5 bool
 	// format7 is likewise. Before it, an ending does not keep its cause.
 	format7 bool
+	// filled is set in a reserve that serves: see reserve.go.
+	filled bool
 }
 
-func (t *meta) flags() [4]*bool { return [...]*bool{&t.audited, &t.sweeping, &t.format5, &t.format7} }
+func (t *meta) flags() [5]*bool {
+	return [...]*bool{&t.audited, &t.sweeping, &t.format5, &t.format7, &t.filled}
+}
 
 // TakeFormat7 comes after a ballot's first entry that names that format. An upgrade, a repair and a new group each begin a ballot.
 func (m *Machine) TakeFormat7() {
@@ -172,11 +176,13 @@ type Figures struct {
 	BackedUp bool
 	// LeasesStandStill says that this replica counts no time against leases, since many holders are missing.
 	LeasesStandStill bool
+	// Filled says that the group is a reserve that serves.
+	Filled bool
 }
 
 // Figures returns those of the last call.
 func (m *Machine) Figures() Figures {
-	return Figures{m.tx.meta.keys, m.tx.meta.leases, m.tx.meta.charged(), m.backup.takeSaved(), m.Timers.standstill.still}
+	return Figures{m.tx.meta.keys, m.tx.meta.leases, m.tx.meta.charged(), m.backup.takeSaved(), m.Timers.standstill.still, m.tx.meta.filled}
 }
 
 func (t *meta) charged() int64 { return t.dataBytes + t.staged.dataBytes }

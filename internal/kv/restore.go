@@ -36,12 +36,13 @@ type restoreKeeper struct {
 	producers *producerKeeper
 }
 
-// backupEpoch returns the epoch of the backup that is being restored, or zero.
+// backupEpoch returns the epoch above which the restore that is under way must end, or zero.
 func (k *restoreKeeper) backupEpoch() uint64 {
 	if k.meta.restoring == 0 {
 		return 0
 	}
-	return k.load().Backup.GetEpoch()
+	epoch, _ := k.floor(k.load())
+	return epoch
 }
 
 // closedTo fails a request that a restore shuts out.
@@ -66,6 +67,10 @@ func (k *restoreKeeper) step(r *pb.RestoreRequest) *pb.RestoreResponse {
 		return nil
 	}
 	_, underWay := k.leases.find(RestoreLease)
+	if r.Drill && !k.awaitsRestore() {
+		k.fail(pb.Error_ERROR_NOT_EMPTY)
+		return nil
+	}
 	if r.OnlyIfEmpty {
 		if k.requireEmpty(); k.failed() {
 			return nil
@@ -77,7 +82,7 @@ func (k *restoreKeeper) step(r *pb.RestoreRequest) *pb.RestoreResponse {
 	k.leases.start(RestoreLease, restoreTTL, 0, granted)
 	if backup := r.GetBegin(); backup != nil {
 		k.meta.restoring, k.meta.staged = int64(r.Id), totals{}
-		k.save(&pb.Restore{Id: r.Id, Backup: backup, EndsHolds: r.EndsHolds})
+		k.save(&pb.Restore{Id: r.Id, Backup: backup, EndsHolds: r.EndsHolds, Drill: r.Drill})
 		return &pb.RestoreResponse{More: !k.clearStaged()}
 	}
 

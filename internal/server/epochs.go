@@ -48,7 +48,7 @@ func (s *server) followEpochs(ctx context.Context) {
 	const interval, lookAgain = 100 * time.Millisecond, 10 * time.Minute
 	// An epoch's era is the time at which it was proposed, which can be a little before the last replica starts.
 	const slack = 10 * time.Second
-	logged, read := timeline.Epoch(uint64(time.Now().Add(-slack).Unix()), 0), time.Now()
+	logged, read := timeline.Epoch(uint64(time.Now().Add(s.lead()-slack).Unix()), 0), time.Now()
 	for ticks := time.Tick(interval); ; {
 		select {
 		case <-ctx.Done():
@@ -93,7 +93,7 @@ func (s *server) logEpoch(record *pb.Epoch) {
 
 // epochs reads the group's records of its epochs, as any client would.
 func (s *server) epochs(ctx context.Context) ([]*pb.Epoch, error) {
-	response, err := backend.Ask(ctx, s.batcher, &pb.Request{Op: &pb.Request_Epochs{Epochs: &pb.EpochsRequest{}}})
+	response, err := backend.Ask(ctx, s.batcher, &pb.Request{ForReserve: new(pb.ForReserve), Op: &pb.Request_Epochs{Epochs: &pb.EpochsRequest{}}})
 	return response.GetEpochs().GetEpochs(), err
 }
 

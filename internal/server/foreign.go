@@ -30,7 +30,7 @@ var errOutdated = errors.New("the files are in another format")
 
 // needsNewServer reports whether a claim has failed for a reason that only a start can deal with.
 func needsNewServer(err error) bool {
-	return errors.Is(err, errOutdated) || errors.Is(err, volumes.ErrChanged)
+	return errors.Is(err, errOutdated) || errors.Is(err, errRetired) || errors.Is(err, volumes.ErrChanged)
 }
 
 // claim is the check that the files are this replica's own to repair. Until it has passed, nothing

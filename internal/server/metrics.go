@@ -104,7 +104,7 @@ func newMetrics(s *server) *metrics {
 	gauge("uptime_seconds", "How long this worker has run, whatever is done to the clock.", func(*consensus.View) uint64 { return uint64(time.Since(started).Seconds()) })
 	gauge("is_leader", "1 while this replica leads.", func(v *consensus.View) uint64 { return oneIf(v.Leads) })
 	info := prometheus.GaugeOpts(counter("info", "Always 1. Its labels say which replica this is, and what it runs."))
-	info.ConstLabels = prometheus.Labels{"name": s.config.Name, "region": s.config.Region, "group": s.config.GroupName(), "version": version.String()}
+	info.ConstLabels = prometheus.Labels{"name": s.config.Name, "region": s.config.Region, "group": s.config.SiteName(), "version": version.String()}
 	with.NewGauge(info).Set(1)
 	gauge("quota_bytes", "The quota that this replica votes for.", func(*consensus.View) uint64 { return uint64(s.config.Quota) })
 	return m

@@ -13,9 +13,9 @@ import (
 
 // stateGauges carries the state machine's figures from its goroutine to a scrape.
 type stateGauges struct {
-	keys, leases, dataBytes atomic.Int64
-	leasesStandStill        atomic.Bool
-	backedUp                atomic.Pointer[time.Time]
+	keys, leases, dataBytes  atomic.Int64
+	leasesStandStill, filled atomic.Bool
+	backedUp                 atomic.Pointer[time.Time]
 }
 
 func (g *stateGauges) note(figures kv.Figures) {
@@ -23,6 +23,7 @@ func (g *stateGauges) note(figures kv.Figures) {
 	g.leases.Store(figures.Leases)
 	g.dataBytes.Store(figures.DataBytes)
 	g.leasesStandStill.Store(figures.LeasesStandStill)
+	g.filled.Store(figures.Filled)
 	if figures.BackedUp {
 		g.backedUp.Store(new(time.Now()))
 	}

@@ -23,6 +23,8 @@ func (s *server) takeOrders(rest http.Handler) http.Handler {
 			orders = goOn
 		case members.TellPath, members.RecordPath:
 			orders = manifests
+		case RetirePath:
+			orders = http.HandlerFunc(s.takeRetirement)
 		case CertificatesPath:
 			orders = http.HandlerFunc(s.listCertificates)
 		default:
@@ -44,7 +46,7 @@ func (s *server) takeOrders(rest http.Handler) http.Handler {
 func (s *server) reportWait() goon.Report {
 	view := s.View()
 	report := goon.Report{
-		Group: s.config.GroupName(), Seat: protocol.Seat(s.config.Seat), State: view.State, Epoch: view.Confirmed.Epoch,
+		Group: s.config.SiteName(), Seat: protocol.Seat(s.config.Seat), State: view.State, Epoch: view.Confirmed.Epoch,
 		Awaited: view.Absent, Impasse: view.Impasse,
 	}
 	if view.State == consensus.StateServing && s.overslept(time.Now()) {

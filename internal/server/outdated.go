@@ -35,7 +35,7 @@ func reasonToLeaveFiles(c *config.Config) (state, reason string) {
 func standBy(ctx context.Context, c *config.Config, progress func(needs uint64), why func(*config.Config) (state, reason string)) error {
 	var latest atomic.Pointer[Status]
 	mustWait := func() bool {
-		status := &Status{Name: c.Name, Version: version.String(), Group: c.GroupName(), Region: c.Region}
+		status := &Status{Name: c.Name, Version: version.String(), Group: c.GroupName(), Succession: c.Succession, Region: c.Region, DiskFormat: format.Disk, WireFormat: format.Wire}
 		if status.State, status.Reason = why(c); status.State == "" {
 			return false
 		}

@@ -54,7 +54,11 @@ func (s *server) reviewFiles(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return nil
+		case <-s.reviewNow:
 		case <-time.After(reviewInterval):
+		}
+		if len(s.config.Retirements()) > 0 {
+			return errRetired
 		}
 		if review%reviewsPerDiskRead == 0 {
 			s.config.Uncache()

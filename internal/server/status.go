@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/base/format"
 	"github.com/keelhaul/keelhaul/internal/base/version"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
@@ -35,6 +36,9 @@ type Status struct {
 	RepairBytes   uint64 `json:"repair_bytes"`
 	// Group is the group's id as backups have it: the first half of that in the configuration.
 	Group string `json:"group"`
+	// Succession is how many sites have had that id before. Reserve says that this one awaits its restore.
+	Succession uint8 `json:"succession,omitempty"`
+	Reserve    bool  `json:"reserve,omitempty"`
 	// Region is the name that people know the group by.
 	Region string `json:"region,omitempty"`
 	// Voters names the seats that the group counts.
@@ -51,6 +55,9 @@ type Status struct {
 	LeasesStandStill bool `json:"leases_stand_still,omitempty"`
 	// Version is that of the program, as "keelhaul version" prints it.
 	Version string `json:"version"`
+	// DiskFormat and WireFormat are those that it writes and speaks.
+	DiskFormat int `json:"disk_format"`
+	WireFormat int `json:"wire_format"`
 	// DiskFreeBytes is the space available on the file system of the data directory.
 	DiskFreeBytes uint64 `json:"disk_free_bytes"`
 	// DiskTrouble is "full" or "failing" while the disk gives errors, which it may do while the replica serves.
@@ -138,6 +145,8 @@ func (s *server) status(detailed bool) Status {
 		LeaderChanges: m.leaderChanges.Load(), Resets: m.resets.Load(), RepairBytes: m.repairBytes.Load(), LostRevisions: m.lostRevisions.Load(),
 		Group: s.config.GroupName(), Region: s.config.Region, Version: version.String(), DiskFreeBytes: diskFreeBytes(s.config.DataDir), DiskTrouble: s.diskTrouble(),
 	}
+	status.DiskFormat, status.WireFormat = format.Disk, format.Wire
+	status.Succession, status.Reserve = s.config.Succession, s.unfilled() && view.State == consensus.StateServing
 	status.LeasesStandStill = m.state.leasesStandStill.Load()
 	status.Voters = s.config.Manifest().Membership().Seats().Names()
 	for _, member := range s.config.Members() {
@@ -171,6 +180,9 @@ func (s *server) ready() error {
 	if err == nil && s.View().Restoring {
 		return errors.New("a restore is under way")
 	}
+	if err == nil && s.unfilled() {
+		return s.whyUnfilled()
+	}
 	if err == nil && s.heldUp.Load() {
 		return errors.New("busy: requests are waiting behind a long entry or read")
 	}
@@ -181,6 +193,16 @@ func (s *server) ready() error {
 		return errors.New("busy: writes are waiting for a majority to save a checkpoint")
 	}
 	return err
+}
+
+// unfilled reports whether this is a reserve's replica whose own state shows no restore.
+func (s *server) unfilled() bool { return s.config.Succession > 0 && !s.metrics.state.filled.Load() }
+
+func (s *server) whyUnfilled() error {
+	if state := s.View().State; state != consensus.StateServing {
+		return fmt.Errorf("%s: it does not know whether a restore has filled this reserve", state)
+	}
+	return errors.New("it is a reserve, and serves nobody until a restore has filled it")
 }
 
 // weary reports whether a gateway should look for another replica, though this one may serve.

@@ -38,8 +38,13 @@ type group struct {
 }
 
 func startGroup(t *testing.T, replicas int, secure bool) *group {
+	return startSite(t, replicas, secure, "")
+}
+
+func startSite(t *testing.T, replicas int, secure bool, reserveFor string) *group {
 	started, err := cluster.Start(cluster.Options{
-		Binary: filepath.Join(built, "keelhaul"), Replicas: replicas, TLS: secure, Parent: t.TempDir(), Logs: t.ArtifactDir(),
+		ReserveFor: reserveFor,
+		Binary:     filepath.Join(built, "keelhaul"), Replicas: replicas, TLS: secure, Parent: t.TempDir(), Logs: t.ArtifactDir(),
 	})
 	check(t, err)
 	t.Cleanup(started.Close)

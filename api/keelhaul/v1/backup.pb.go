@@ -433,7 +433,10 @@ type RestoreRequest struct {
 	// With begin: fail with ERROR_NOT_EMPTY, and change nothing, if the group has a key, a lease or a producer.
 	OnlyIfEmpty bool `protobuf:"varint,4,opt,name=only_if_empty,json=onlyIfEmpty,proto3" json:"only_if_empty,omitempty"`
 	// With begin: a lease from which the restore takes a lock can no longer be renewed.
-	EndsHolds     bool `protobuf:"varint,5,opt,name=ends_holds,json=endsHolds,proto3" json:"ends_holds,omitempty"`
+	EndsHolds bool `protobuf:"varint,5,opt,name=ends_holds,json=endsHolds,proto3" json:"ends_holds,omitempty"`
+	// With begin: the backup is taken in and checked, and then dropped. Only a reserve that
+	// no restore has filled takes a drill, and it stays so. Any other group gives ERROR_NOT_EMPTY.
+	Drill         bool `protobuf:"varint,15,opt,name=drill,proto3" json:"drill,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -514,6 +517,13 @@ func (x *RestoreRequest) GetEndsHolds() bool {
 	return false
 }
 
+func (x *RestoreRequest) GetDrill() bool {
+	if x != nil {
+		return x.Drill
+	}
+	return false
+}
+
 type isRestoreRequest_Step interface {
 	isRestoreRequest_Step()
 }
@@ -579,12 +589,13 @@ type Restore struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Backup *Summary               `protobuf:"bytes,2,opt,name=backup,proto3" json:"backup,omitempty"`
-	// Unless this is set, the state is the one from before the restore.
+	// Unless this is set, and drill is not, the state is the one from before the restore.
 	Complete bool `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
 	// How many of the backup's producers have arrived.
 	Producers int64 `protobuf:"varint,4,opt,name=producers,proto3" json:"producers,omitempty"`
 	// As in RestoreRequest.
 	EndsHolds     bool `protobuf:"varint,5,opt,name=ends_holds,json=endsHolds,proto3" json:"ends_holds,omitempty"`
+	Drill         bool `protobuf:"varint,15,opt,name=drill,proto3" json:"drill,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -654,6 +665,13 @@ func (x *Restore) GetEndsHolds() bool {
 	return false
 }
 
+func (x *Restore) GetDrill() bool {
+	if x != nil {
+		return x.Drill
+	}
+	return false
+}
+
 var File_keelhaul_v1_backup_proto protoreflect.FileDescriptor
 
 const file_keelhaul_v1_backup_proto_rawDesc = "" +
@@ -689,24 +707,26 @@ const file_keelhaul_v1_backup_proto_rawDesc = "" +
 	"\x05saved\x18\x05 \x01(\bR\x05saved\"g\n" +
 	"\x0eBackupResponse\x12%\n" +
 	"\x04page\x18\x01 \x01(\v2\x11.keelhaul.v1.PageR\x04page\x12.\n" +
-	"\x04next\x18\x02 \x01(\v2\x1a.keelhaul.v1.BackupRequestR\x04next\"\xc2\x01\n" +
+	"\x04next\x18\x02 \x01(\v2\x1a.keelhaul.v1.BackupRequestR\x04next\"\xd8\x01\n" +
 	"\x0eRestoreRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12,\n" +
 	"\x05begin\x18\x02 \x01(\v2\x14.keelhaul.v1.SummaryH\x00R\x05begin\x12'\n" +
 	"\x04page\x18\x03 \x01(\v2\x11.keelhaul.v1.PageH\x00R\x04page\x12\"\n" +
 	"\ronly_if_empty\x18\x04 \x01(\bR\vonlyIfEmpty\x12\x1d\n" +
 	"\n" +
-	"ends_holds\x18\x05 \x01(\bR\tendsHoldsB\x06\n" +
+	"ends_holds\x18\x05 \x01(\bR\tendsHolds\x12\x14\n" +
+	"\x05drill\x18\x0f \x01(\bR\x05drillB\x06\n" +
 	"\x04step\"%\n" +
 	"\x0fRestoreResponse\x12\x12\n" +
-	"\x04more\x18\x01 \x01(\bR\x04more\"\xa0\x01\n" +
+	"\x04more\x18\x01 \x01(\bR\x04more\"\xb6\x01\n" +
 	"\aRestore\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12,\n" +
 	"\x06backup\x18\x02 \x01(\v2\x14.keelhaul.v1.SummaryR\x06backup\x12\x1a\n" +
 	"\bcomplete\x18\x03 \x01(\bR\bcomplete\x12\x1c\n" +
 	"\tproducers\x18\x04 \x01(\x03R\tproducers\x12\x1d\n" +
 	"\n" +
-	"ends_holds\x18\x05 \x01(\bR\tendsHoldsB9Z7github.com/keelhaul/keelhaul/api/keelhaul/v1;keelhaulv1b\x06proto3"
+	"ends_holds\x18\x05 \x01(\bR\tendsHolds\x12\x14\n" +
+	"\x05drill\x18\x0f \x01(\bR\x05drillB9Z7github.com/keelhaul/keelhaul/api/keelhaul/v1;keelhaulv1b\x06proto3"
 
 var (
 	file_keelhaul_v1_backup_proto_rawDescOnce sync.Once

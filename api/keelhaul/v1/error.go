@@ -34,6 +34,7 @@ var errorTexts = map[Error]string{
 	Error_ERROR_BUSY:                "too many large requests at once, or a restore is under way; try again",
 	Error_ERROR_RESTORE_ENDED:       "restore was given up or taken over, or does not add up",
 	Error_ERROR_NOT_EMPTY:           "group has keys, leases or producers, which the restore would delete",
+	Error_ERROR_RESERVE:             "this group is a reserve, and serves nobody until a restore has filled it",
 	Error_ERROR_DENIED:              "permission denied: the client's certificate does not allow this",
 	Error_ERROR_NOT_A_NUMBER:        "value is not a 64-bit decimal number",
 	Error_ERROR_OVERFLOW:            "counter would overflow",

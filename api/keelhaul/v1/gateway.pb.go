@@ -680,7 +680,9 @@ type Standing struct {
 	// It has passed this gateway's seals, and taken its marks.
 	Attached bool `protobuf:"varint,12,opt,name=attached,proto3" json:"attached,omitempty"`
 	// About how long its latest batches took.
-	Wait          uint32 `protobuf:"varint,13,opt,name=wait,proto3" json:"wait,omitempty"`
+	Wait uint32 `protobuf:"varint,13,opt,name=wait,proto3" json:"wait,omitempty"`
+	// How many sites have had this group's id before. Unless it is 0, check is of the group, a slash and this in decimal.
+	Succession    uint32 `protobuf:"varint,20,opt,name=succession,proto3" json:"succession,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -802,6 +804,13 @@ func (x *Standing) GetAttached() bool {
 func (x *Standing) GetWait() uint32 {
 	if x != nil {
 		return x.Wait
+	}
+	return 0
+}
+
+func (x *Standing) GetSuccession() uint32 {
+	if x != nil {
+		return x.Succession
 	}
 	return 0
 }
@@ -1043,7 +1052,7 @@ const file_keelhaul_v1_gateway_proto_rawDesc = "" +
 	"\awrapped\x18\x02 \x01(\fR\awrapped\x12%\n" +
 	"\x04fate\x18\x03 \x01(\x0e2\x11.keelhaul.v1.FateR\x04fate\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x14\n" +
-	"\x05check\x18\x05 \x01(\x06R\x05check\"\xc4\x02\n" +
+	"\x05check\x18\x05 \x01(\x06R\x05check\"\xe4\x02\n" +
 	"\bStanding\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x14\n" +
 	"\x05check\x18\x02 \x01(\tR\x05check\x12\x12\n" +
@@ -1058,7 +1067,10 @@ const file_keelhaul_v1_gateway_proto_rawDesc = "" +
 	" \x03(\tR\amembers\x12\x1a\n" +
 	"\bmajority\x18\v \x01(\rR\bmajority\x12\x1a\n" +
 	"\battached\x18\f \x01(\bR\battached\x12\x12\n" +
-	"\x04wait\x18\r \x01(\rR\x04wait\"a\n" +
+	"\x04wait\x18\r \x01(\rR\x04wait\x12\x1e\n" +
+	"\n" +
+	"succession\x18\x14 \x01(\rR\n" +
+	"succession\"a\n" +
 	"\fJudgeRequest\x12\x1c\n" +
 	"\tpresented\x18\x01 \x03(\fR\tpresented\x12\x1d\n" +
 	"\n" +

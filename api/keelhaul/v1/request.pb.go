@@ -97,6 +97,8 @@ const (
 	Error_ERROR_INVALID_AUDIT Error = 37
 	// The write needs an AuditLabel. No client gets this: its replica adds one, and tries again.
 	Error_ERROR_UNLABELLED Error = 38
+	// The group is a reserve that no restore has filled. No client gets this: its replica refuses the call.
+	Error_ERROR_RESERVE Error = 50
 )
 
 // Enum value maps for Error.
@@ -139,6 +141,7 @@ var (
 		36: "ERROR_NOT_AUDITED",
 		37: "ERROR_INVALID_AUDIT",
 		38: "ERROR_UNLABELLED",
+		50: "ERROR_RESERVE",
 	}
 	Error_value = map[string]int32{
 		"ERROR_NONE":                0,
@@ -178,6 +181,7 @@ var (
 		"ERROR_NOT_AUDITED":         36,
 		"ERROR_INVALID_AUDIT":       37,
 		"ERROR_UNLABELLED":          38,
+		"ERROR_RESERVE":             50,
 	}
 )
 
@@ -216,6 +220,8 @@ type Request struct {
 	Session *Session `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
 	// Makes a write apply once even if another session, or none, sends it again.
 	Producer *Producer `protobuf:"bytes,24,opt,name=producer,proto3" json:"producer,omitempty"`
+	// The sender means to restore a reserve. Until that is done, a reserve answers nobody else.
+	ForReserve *ForReserve `protobuf:"bytes,50,opt,name=for_reserve,json=forReserve,proto3" json:"for_reserve,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Request_Range
@@ -291,6 +297,13 @@ func (x *Request) GetSession() *Session {
 func (x *Request) GetProducer() *Producer {
 	if x != nil {
 		return x.Producer
+	}
+	return nil
+}
+
+func (x *Request) GetForReserve() *ForReserve {
+	if x != nil {
+		return x.ForReserve
 	}
 	return nil
 }
@@ -1339,6 +1352,43 @@ func (x *Header) GetIndex() uint64 {
 	return 0
 }
 
+// ForReserve is a mark. All fields of a Request are messages.
+type ForReserve struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForReserve) Reset() {
+	*x = ForReserve{}
+	mi := &file_keelhaul_v1_request_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForReserve) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForReserve) ProtoMessage() {}
+
+func (x *ForReserve) ProtoReflect() protoreflect.Message {
+	mi := &file_keelhaul_v1_request_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForReserve.ProtoReflect.Descriptor instead.
+func (*ForReserve) Descriptor() ([]byte, []int) {
+	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{3}
+}
+
 // Session numbers a client's writes. A retry gets the first response again,
 // header and all. Writes may be in flight together, through different replicas,
 // and are applied in any order. A retry must be the very same wrapped bytes.
@@ -1362,7 +1412,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_keelhaul_v1_request_proto_msgTypes[3]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1424,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_request_proto_msgTypes[3]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1437,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{3}
+	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Session) GetId() uint64 {
@@ -1427,7 +1477,7 @@ type SessionOpenRequest struct {
 
 func (x *SessionOpenRequest) Reset() {
 	*x = SessionOpenRequest{}
-	mi := &file_keelhaul_v1_request_proto_msgTypes[4]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1489,7 @@ func (x *SessionOpenRequest) String() string {
 func (*SessionOpenRequest) ProtoMessage() {}
 
 func (x *SessionOpenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_request_proto_msgTypes[4]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1502,7 @@ func (x *SessionOpenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionOpenRequest.ProtoReflect.Descriptor instead.
 func (*SessionOpenRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{4}
+	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{5}
 }
 
 type SessionOpenResponse struct {
@@ -1464,7 +1514,7 @@ type SessionOpenResponse struct {
 
 func (x *SessionOpenResponse) Reset() {
 	*x = SessionOpenResponse{}
-	mi := &file_keelhaul_v1_request_proto_msgTypes[5]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1526,7 @@ func (x *SessionOpenResponse) String() string {
 func (*SessionOpenResponse) ProtoMessage() {}
 
 func (x *SessionOpenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_request_proto_msgTypes[5]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1539,7 @@ func (x *SessionOpenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionOpenResponse.ProtoReflect.Descriptor instead.
 func (*SessionOpenResponse) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{5}
+	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SessionOpenResponse) GetId() uint64 {
@@ -1514,7 +1564,7 @@ type SessionCloseRequest struct {
 
 func (x *SessionCloseRequest) Reset() {
 	*x = SessionCloseRequest{}
-	mi := &file_keelhaul_v1_request_proto_msgTypes[6]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1576,7 @@ func (x *SessionCloseRequest) String() string {
 func (*SessionCloseRequest) ProtoMessage() {}
 
 func (x *SessionCloseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_request_proto_msgTypes[6]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1589,7 @@ func (x *SessionCloseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionCloseRequest.ProtoReflect.Descriptor instead.
 func (*SessionCloseRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{6}
+	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SessionCloseRequest) GetId() uint64 {
@@ -1578,7 +1628,7 @@ type SessionCloseResponse struct {
 
 func (x *SessionCloseResponse) Reset() {
 	*x = SessionCloseResponse{}
-	mi := &file_keelhaul_v1_request_proto_msgTypes[7]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1640,7 @@ func (x *SessionCloseResponse) String() string {
 func (*SessionCloseResponse) ProtoMessage() {}
 
 func (x *SessionCloseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_request_proto_msgTypes[7]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +1653,7 @@ func (x *SessionCloseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionCloseResponse.ProtoReflect.Descriptor instead.
 func (*SessionCloseResponse) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{7}
+	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{8}
 }
 
 type StatusRequest struct {
@@ -1614,7 +1664,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_keelhaul_v1_request_proto_msgTypes[8]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1676,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_request_proto_msgTypes[8]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1689,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{8}
+	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{9}
 }
 
 type StatusResponse struct {
@@ -1655,13 +1705,15 @@ type StatusResponse struct {
 	CompactRevision int64 `protobuf:"varint,7,opt,name=compact_revision,json=compactRevision,proto3" json:"compact_revision,omitempty"`
 	// The producers' part of data_bytes. It may reach 32 MiB.
 	ProducerBytes int64 `protobuf:"varint,8,opt,name=producer_bytes,json=producerBytes,proto3" json:"producer_bytes,omitempty"`
+	// The group is a reserve that no restore has filled.
+	Reserve       bool `protobuf:"varint,15,opt,name=reserve,proto3" json:"reserve,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_keelhaul_v1_request_proto_msgTypes[9]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +1725,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_request_proto_msgTypes[9]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +1738,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{9}
+	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StatusResponse) GetKeys() int64 {
@@ -1745,6 +1797,13 @@ func (x *StatusResponse) GetProducerBytes() int64 {
 	return 0
 }
 
+func (x *StatusResponse) GetReserve() bool {
+	if x != nil {
+		return x.Reserve
+	}
+	return false
+}
+
 // HashRequest asks for a hash of every change up to a revision.
 type HashRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1756,7 +1815,7 @@ type HashRequest struct {
 
 func (x *HashRequest) Reset() {
 	*x = HashRequest{}
-	mi := &file_keelhaul_v1_request_proto_msgTypes[10]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1827,7 @@ func (x *HashRequest) String() string {
 func (*HashRequest) ProtoMessage() {}
 
 func (x *HashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_request_proto_msgTypes[10]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1840,7 @@ func (x *HashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRequest.ProtoReflect.Descriptor instead.
 func (*HashRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{10}
+	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HashRequest) GetRevision() int64 {
@@ -1802,7 +1861,7 @@ type HashResponse struct {
 
 func (x *HashResponse) Reset() {
 	*x = HashResponse{}
-	mi := &file_keelhaul_v1_request_proto_msgTypes[11]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +1873,7 @@ func (x *HashResponse) String() string {
 func (*HashResponse) ProtoMessage() {}
 
 func (x *HashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_request_proto_msgTypes[11]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,7 +1886,7 @@ func (x *HashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashResponse.ProtoReflect.Descriptor instead.
 func (*HashResponse) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{11}
+	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HashResponse) GetHash() uint32 {
@@ -1864,7 +1923,7 @@ type RevocationsRequest struct {
 
 func (x *RevocationsRequest) Reset() {
 	*x = RevocationsRequest{}
-	mi := &file_keelhaul_v1_request_proto_msgTypes[12]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +1935,7 @@ func (x *RevocationsRequest) String() string {
 func (*RevocationsRequest) ProtoMessage() {}
 
 func (x *RevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_request_proto_msgTypes[12]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +1948,7 @@ func (x *RevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationsRequest.ProtoReflect.Descriptor instead.
 func (*RevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{12}
+	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RevocationsRequest) GetSeen() []byte {
@@ -1917,7 +1976,7 @@ type RevocationsResponse struct {
 
 func (x *RevocationsResponse) Reset() {
 	*x = RevocationsResponse{}
-	mi := &file_keelhaul_v1_request_proto_msgTypes[13]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +1988,7 @@ func (x *RevocationsResponse) String() string {
 func (*RevocationsResponse) ProtoMessage() {}
 
 func (x *RevocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_request_proto_msgTypes[13]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2001,7 @@ func (x *RevocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationsResponse.ProtoReflect.Descriptor instead.
 func (*RevocationsResponse) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{13}
+	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RevocationsResponse) GetVersion() []byte {
@@ -1973,7 +2032,7 @@ type NextManifestRequest struct {
 
 func (x *NextManifestRequest) Reset() {
 	*x = NextManifestRequest{}
-	mi := &file_keelhaul_v1_request_proto_msgTypes[14]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2044,7 @@ func (x *NextManifestRequest) String() string {
 func (*NextManifestRequest) ProtoMessage() {}
 
 func (x *NextManifestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_request_proto_msgTypes[14]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2057,7 @@ func (x *NextManifestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextManifestRequest.ProtoReflect.Descriptor instead.
 func (*NextManifestRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{14}
+	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NextManifestRequest) GetSeen() []byte {
@@ -2027,7 +2086,7 @@ type NextManifestResponse struct {
 
 func (x *NextManifestResponse) Reset() {
 	*x = NextManifestResponse{}
-	mi := &file_keelhaul_v1_request_proto_msgTypes[15]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2039,7 +2098,7 @@ func (x *NextManifestResponse) String() string {
 func (*NextManifestResponse) ProtoMessage() {}
 
 func (x *NextManifestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_request_proto_msgTypes[15]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2052,7 +2111,7 @@ func (x *NextManifestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextManifestResponse.ProtoReflect.Descriptor instead.
 func (*NextManifestResponse) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{15}
+	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NextManifestResponse) GetVersion() []byte {
@@ -2088,7 +2147,7 @@ type EpochsRequest struct {
 
 func (x *EpochsRequest) Reset() {
 	*x = EpochsRequest{}
-	mi := &file_keelhaul_v1_request_proto_msgTypes[16]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +2159,7 @@ func (x *EpochsRequest) String() string {
 func (*EpochsRequest) ProtoMessage() {}
 
 func (x *EpochsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_request_proto_msgTypes[16]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2113,7 +2172,7 @@ func (x *EpochsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochsRequest.ProtoReflect.Descriptor instead.
 func (*EpochsRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{16}
+	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EpochsRequest) GetAfter() uint64 {
@@ -2146,7 +2205,7 @@ type EpochsResponse struct {
 
 func (x *EpochsResponse) Reset() {
 	*x = EpochsResponse{}
-	mi := &file_keelhaul_v1_request_proto_msgTypes[17]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2158,7 +2217,7 @@ func (x *EpochsResponse) String() string {
 func (*EpochsResponse) ProtoMessage() {}
 
 func (x *EpochsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_request_proto_msgTypes[17]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2171,7 +2230,7 @@ func (x *EpochsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochsResponse.ProtoReflect.Descriptor instead.
 func (*EpochsResponse) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{17}
+	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EpochsResponse) GetEpochs() []*Epoch {
@@ -2235,7 +2294,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_keelhaul_v1_request_proto_msgTypes[18]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2247,7 +2306,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_request_proto_msgTypes[18]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2260,7 +2319,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{18}
+	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Epoch) GetEpoch() uint64 {
@@ -2366,7 +2425,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_keelhaul_v1_request_proto_msgTypes[19]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2378,7 +2437,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_request_proto_msgTypes[19]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2391,7 +2450,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{19}
+	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *KeyRange) GetStart() []byte {
@@ -2412,10 +2471,12 @@ var File_keelhaul_v1_request_proto protoreflect.FileDescriptor
 
 const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\n" +
-	"\x19keelhaul/v1/request.proto\x12\vkeelhaul.v1\x1a\x17keelhaul/v1/audit.proto\x1a\x18keelhaul/v1/backup.proto\x1a\x16keelhaul/v1/keys.proto\x1a\x18keelhaul/v1/leases.proto\x1a\x18keelhaul/v1/mirror.proto\x1a\x1bkeelhaul/v1/producers.proto\"\xa9\x0e\n" +
+	"\x19keelhaul/v1/request.proto\x12\vkeelhaul.v1\x1a\x17keelhaul/v1/audit.proto\x1a\x18keelhaul/v1/backup.proto\x1a\x16keelhaul/v1/keys.proto\x1a\x18keelhaul/v1/leases.proto\x1a\x18keelhaul/v1/mirror.proto\x1a\x1bkeelhaul/v1/producers.proto\"\xe3\x0e\n" +
 	"\aRequest\x12.\n" +
 	"\asession\x18\x01 \x01(\v2\x14.keelhaul.v1.SessionR\asession\x121\n" +
-	"\bproducer\x18\x18 \x01(\v2\x15.keelhaul.v1.ProducerR\bproducer\x121\n" +
+	"\bproducer\x18\x18 \x01(\v2\x15.keelhaul.v1.ProducerR\bproducer\x128\n" +
+	"\vfor_reserve\x182 \x01(\v2\x17.keelhaul.v1.ForReserveR\n" +
+	"forReserve\x121\n" +
 	"\x05range\x18\x02 \x01(\v2\x19.keelhaul.v1.RangeRequestH\x00R\x05range\x12+\n" +
 	"\x03put\x18\x03 \x01(\v2\x17.keelhaul.v1.PutRequestH\x00R\x03put\x12D\n" +
 	"\fdelete_range\x18\x04 \x01(\v2\x1f.keelhaul.v1.DeleteRangeRequestH\x00R\vdeleteRange\x12+\n" +
@@ -2494,7 +2555,9 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\x06result\"4\n" +
 	"\x06Header\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"r\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\f\n" +
+	"\n" +
+	"ForReserve\"r\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -2509,7 +2572,7 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\x0eanswered_below\x18\x03 \x01(\x04R\ransweredBelow\x12\x1a\n" +
 	"\banswered\x18\x04 \x01(\fR\banswered\"\x16\n" +
 	"\x14SessionCloseResponse\"\x0f\n" +
-	"\rStatusRequest\"\x8f\x02\n" +
+	"\rStatusRequest\"\xa9\x02\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04keys\x18\x01 \x01(\x03R\x04keys\x12\x16\n" +
 	"\x06leases\x18\x02 \x01(\x03R\x06leases\x12\x1a\n" +
@@ -2520,7 +2583,8 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\vquota_bytes\x18\x06 \x01(\x03R\n" +
 	"quotaBytes\x12)\n" +
 	"\x10compact_revision\x18\a \x01(\x03R\x0fcompactRevision\x12%\n" +
-	"\x0eproducer_bytes\x18\b \x01(\x03R\rproducerBytes\")\n" +
+	"\x0eproducer_bytes\x18\b \x01(\x03R\rproducerBytes\x12\x18\n" +
+	"\areserve\x18\x0f \x01(\bR\areserve\")\n" +
 	"\vHashRequest\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\"i\n" +
 	"\fHashResponse\x12\x12\n" +
@@ -2566,7 +2630,7 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\x0elost_producers\x18\r \x01(\bR\rlostProducers\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end*\x87\a\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end*\x9a\a\n" +
 	"\x05Error\x12\x0e\n" +
 	"\n" +
 	"ERROR_NONE\x10\x00\x12\x12\n" +
@@ -2607,7 +2671,8 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\x18ERROR_RESPONSE_TOO_LARGE\x10#\x12\x15\n" +
 	"\x11ERROR_NOT_AUDITED\x10$\x12\x17\n" +
 	"\x13ERROR_INVALID_AUDIT\x10%\x12\x14\n" +
-	"\x10ERROR_UNLABELLED\x10&B9Z7github.com/keelhaul/keelhaul/api/keelhaul/v1;keelhaulv1b\x06proto3"
+	"\x10ERROR_UNLABELLED\x10&\x12\x11\n" +
+	"\rERROR_RESERVE\x102B9Z7github.com/keelhaul/keelhaul/api/keelhaul/v1;keelhaulv1b\x06proto3"
 
 var (
 	file_keelhaul_v1_request_proto_rawDescOnce sync.Once
@@ -2622,142 +2687,144 @@ func file_keelhaul_v1_request_proto_rawDescGZIP() []byte {
 }
 
 var file_keelhaul_v1_request_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelhaul_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_keelhaul_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_keelhaul_v1_request_proto_goTypes = []any{
 	(Error)(0),                      // 0: keelhaul.v1.Error
 	(*Request)(nil),                 // 1: keelhaul.v1.Request
 	(*Response)(nil),                // 2: keelhaul.v1.Response
 	(*Header)(nil),                  // 3: keelhaul.v1.Header
-	(*Session)(nil),                 // 4: keelhaul.v1.Session
-	(*SessionOpenRequest)(nil),      // 5: keelhaul.v1.SessionOpenRequest
-	(*SessionOpenResponse)(nil),     // 6: keelhaul.v1.SessionOpenResponse
-	(*SessionCloseRequest)(nil),     // 7: keelhaul.v1.SessionCloseRequest
-	(*SessionCloseResponse)(nil),    // 8: keelhaul.v1.SessionCloseResponse
-	(*StatusRequest)(nil),           // 9: keelhaul.v1.StatusRequest
-	(*StatusResponse)(nil),          // 10: keelhaul.v1.StatusResponse
-	(*HashRequest)(nil),             // 11: keelhaul.v1.HashRequest
-	(*HashResponse)(nil),            // 12: keelhaul.v1.HashResponse
-	(*RevocationsRequest)(nil),      // 13: keelhaul.v1.RevocationsRequest
-	(*RevocationsResponse)(nil),     // 14: keelhaul.v1.RevocationsResponse
-	(*NextManifestRequest)(nil),     // 15: keelhaul.v1.NextManifestRequest
-	(*NextManifestResponse)(nil),    // 16: keelhaul.v1.NextManifestResponse
-	(*EpochsRequest)(nil),           // 17: keelhaul.v1.EpochsRequest
-	(*EpochsResponse)(nil),          // 18: keelhaul.v1.EpochsResponse
-	(*Epoch)(nil),                   // 19: keelhaul.v1.Epoch
-	(*KeyRange)(nil),                // 20: keelhaul.v1.KeyRange
-	(*Producer)(nil),                // 21: keelhaul.v1.Producer
-	(*RangeRequest)(nil),            // 22: keelhaul.v1.RangeRequest
-	(*PutRequest)(nil),              // 23: keelhaul.v1.PutRequest
-	(*DeleteRangeRequest)(nil),      // 24: keelhaul.v1.DeleteRangeRequest
-	(*AddRequest)(nil),              // 25: keelhaul.v1.AddRequest
-	(*TxnRequest)(nil),              // 26: keelhaul.v1.TxnRequest
-	(*LeaseRenewRequest)(nil),       // 27: keelhaul.v1.LeaseRenewRequest
-	(*LeaseGrantRequest)(nil),       // 28: keelhaul.v1.LeaseGrantRequest
-	(*LeaseRevokeRequest)(nil),      // 29: keelhaul.v1.LeaseRevokeRequest
-	(*LeaseTimeToLiveRequest)(nil),  // 30: keelhaul.v1.LeaseTimeToLiveRequest
-	(*LeaseListRequest)(nil),        // 31: keelhaul.v1.LeaseListRequest
-	(*HistoryRequest)(nil),          // 32: keelhaul.v1.HistoryRequest
-	(*CompactRequest)(nil),          // 33: keelhaul.v1.CompactRequest
-	(*BackupRequest)(nil),           // 34: keelhaul.v1.BackupRequest
-	(*RestoreRequest)(nil),          // 35: keelhaul.v1.RestoreRequest
-	(*ProducerListRequest)(nil),     // 36: keelhaul.v1.ProducerListRequest
-	(*ProducerRetireRequest)(nil),   // 37: keelhaul.v1.ProducerRetireRequest
-	(*AuditRequest)(nil),            // 38: keelhaul.v1.AuditRequest
-	(*AuditSetRequest)(nil),         // 39: keelhaul.v1.AuditSetRequest
-	(*AuditListRequest)(nil),        // 40: keelhaul.v1.AuditListRequest
-	(*MirrorRequest)(nil),           // 41: keelhaul.v1.MirrorRequest
-	(*ExpiryVotes)(nil),             // 42: keelhaul.v1.ExpiryVotes
-	(*RangeResponse)(nil),           // 43: keelhaul.v1.RangeResponse
-	(*PutResponse)(nil),             // 44: keelhaul.v1.PutResponse
-	(*DeleteRangeResponse)(nil),     // 45: keelhaul.v1.DeleteRangeResponse
-	(*AddResponse)(nil),             // 46: keelhaul.v1.AddResponse
-	(*TxnResponse)(nil),             // 47: keelhaul.v1.TxnResponse
-	(*LeaseRenewResponse)(nil),      // 48: keelhaul.v1.LeaseRenewResponse
-	(*LeaseGrantResponse)(nil),      // 49: keelhaul.v1.LeaseGrantResponse
-	(*LeaseRevokeResponse)(nil),     // 50: keelhaul.v1.LeaseRevokeResponse
-	(*LeaseTimeToLiveResponse)(nil), // 51: keelhaul.v1.LeaseTimeToLiveResponse
-	(*LeaseListResponse)(nil),       // 52: keelhaul.v1.LeaseListResponse
-	(*HistoryResponse)(nil),         // 53: keelhaul.v1.HistoryResponse
-	(*CompactResponse)(nil),         // 54: keelhaul.v1.CompactResponse
-	(*BackupResponse)(nil),          // 55: keelhaul.v1.BackupResponse
-	(*RestoreResponse)(nil),         // 56: keelhaul.v1.RestoreResponse
-	(*ProducerListResponse)(nil),    // 57: keelhaul.v1.ProducerListResponse
-	(*ProducerRetireResponse)(nil),  // 58: keelhaul.v1.ProducerRetireResponse
-	(*AuditResponse)(nil),           // 59: keelhaul.v1.AuditResponse
-	(*AuditTrails)(nil),             // 60: keelhaul.v1.AuditTrails
-	(*MirrorResponse)(nil),          // 61: keelhaul.v1.MirrorResponse
-	(*Restore)(nil),                 // 62: keelhaul.v1.Restore
+	(*ForReserve)(nil),              // 4: keelhaul.v1.ForReserve
+	(*Session)(nil),                 // 5: keelhaul.v1.Session
+	(*SessionOpenRequest)(nil),      // 6: keelhaul.v1.SessionOpenRequest
+	(*SessionOpenResponse)(nil),     // 7: keelhaul.v1.SessionOpenResponse
+	(*SessionCloseRequest)(nil),     // 8: keelhaul.v1.SessionCloseRequest
+	(*SessionCloseResponse)(nil),    // 9: keelhaul.v1.SessionCloseResponse
+	(*StatusRequest)(nil),           // 10: keelhaul.v1.StatusRequest
+	(*StatusResponse)(nil),          // 11: keelhaul.v1.StatusResponse
+	(*HashRequest)(nil),             // 12: keelhaul.v1.HashRequest
+	(*HashResponse)(nil),            // 13: keelhaul.v1.HashResponse
+	(*RevocationsRequest)(nil),      // 14: keelhaul.v1.RevocationsRequest
+	(*RevocationsResponse)(nil),     // 15: keelhaul.v1.RevocationsResponse
+	(*NextManifestRequest)(nil),     // 16: keelhaul.v1.NextManifestRequest
+	(*NextManifestResponse)(nil),    // 17: keelhaul.v1.NextManifestResponse
+	(*EpochsRequest)(nil),           // 18: keelhaul.v1.EpochsRequest
+	(*EpochsResponse)(nil),          // 19: keelhaul.v1.EpochsResponse
+	(*Epoch)(nil),                   // 20: keelhaul.v1.Epoch
+	(*KeyRange)(nil),                // 21: keelhaul.v1.KeyRange
+	(*Producer)(nil),                // 22: keelhaul.v1.Producer
+	(*RangeRequest)(nil),            // 23: keelhaul.v1.RangeRequest
+	(*PutRequest)(nil),              // 24: keelhaul.v1.PutRequest
+	(*DeleteRangeRequest)(nil),      // 25: keelhaul.v1.DeleteRangeRequest
+	(*AddRequest)(nil),              // 26: keelhaul.v1.AddRequest
+	(*TxnRequest)(nil),              // 27: keelhaul.v1.TxnRequest
+	(*LeaseRenewRequest)(nil),       // 28: keelhaul.v1.LeaseRenewRequest
+	(*LeaseGrantRequest)(nil),       // 29: keelhaul.v1.LeaseGrantRequest
+	(*LeaseRevokeRequest)(nil),      // 30: keelhaul.v1.LeaseRevokeRequest
+	(*LeaseTimeToLiveRequest)(nil),  // 31: keelhaul.v1.LeaseTimeToLiveRequest
+	(*LeaseListRequest)(nil),        // 32: keelhaul.v1.LeaseListRequest
+	(*HistoryRequest)(nil),          // 33: keelhaul.v1.HistoryRequest
+	(*CompactRequest)(nil),          // 34: keelhaul.v1.CompactRequest
+	(*BackupRequest)(nil),           // 35: keelhaul.v1.BackupRequest
+	(*RestoreRequest)(nil),          // 36: keelhaul.v1.RestoreRequest
+	(*ProducerListRequest)(nil),     // 37: keelhaul.v1.ProducerListRequest
+	(*ProducerRetireRequest)(nil),   // 38: keelhaul.v1.ProducerRetireRequest
+	(*AuditRequest)(nil),            // 39: keelhaul.v1.AuditRequest
+	(*AuditSetRequest)(nil),         // 40: keelhaul.v1.AuditSetRequest
+	(*AuditListRequest)(nil),        // 41: keelhaul.v1.AuditListRequest
+	(*MirrorRequest)(nil),           // 42: keelhaul.v1.MirrorRequest
+	(*ExpiryVotes)(nil),             // 43: keelhaul.v1.ExpiryVotes
+	(*RangeResponse)(nil),           // 44: keelhaul.v1.RangeResponse
+	(*PutResponse)(nil),             // 45: keelhaul.v1.PutResponse
+	(*DeleteRangeResponse)(nil),     // 46: keelhaul.v1.DeleteRangeResponse
+	(*AddResponse)(nil),             // 47: keelhaul.v1.AddResponse
+	(*TxnResponse)(nil),             // 48: keelhaul.v1.TxnResponse
+	(*LeaseRenewResponse)(nil),      // 49: keelhaul.v1.LeaseRenewResponse
+	(*LeaseGrantResponse)(nil),      // 50: keelhaul.v1.LeaseGrantResponse
+	(*LeaseRevokeResponse)(nil),     // 51: keelhaul.v1.LeaseRevokeResponse
+	(*LeaseTimeToLiveResponse)(nil), // 52: keelhaul.v1.LeaseTimeToLiveResponse
+	(*LeaseListResponse)(nil),       // 53: keelhaul.v1.LeaseListResponse
+	(*HistoryResponse)(nil),         // 54: keelhaul.v1.HistoryResponse
+	(*CompactResponse)(nil),         // 55: keelhaul.v1.CompactResponse
+	(*BackupResponse)(nil),          // 56: keelhaul.v1.BackupResponse
+	(*RestoreResponse)(nil),         // 57: keelhaul.v1.RestoreResponse
+	(*ProducerListResponse)(nil),    // 58: keelhaul.v1.ProducerListResponse
+	(*ProducerRetireResponse)(nil),  // 59: keelhaul.v1.ProducerRetireResponse
+	(*AuditResponse)(nil),           // 60: keelhaul.v1.AuditResponse
+	(*AuditTrails)(nil),             // 61: keelhaul.v1.AuditTrails
+	(*MirrorResponse)(nil),          // 62: keelhaul.v1.MirrorResponse
+	(*Restore)(nil),                 // 63: keelhaul.v1.Restore
 }
 var file_keelhaul_v1_request_proto_depIdxs = []int32{
-	4,  // 0: keelhaul.v1.Request.session:type_name -> keelhaul.v1.Session
-	21, // 1: keelhaul.v1.Request.producer:type_name -> keelhaul.v1.Producer
-	22, // 2: keelhaul.v1.Request.range:type_name -> keelhaul.v1.RangeRequest
-	23, // 3: keelhaul.v1.Request.put:type_name -> keelhaul.v1.PutRequest
-	24, // 4: keelhaul.v1.Request.delete_range:type_name -> keelhaul.v1.DeleteRangeRequest
-	25, // 5: keelhaul.v1.Request.add:type_name -> keelhaul.v1.AddRequest
-	26, // 6: keelhaul.v1.Request.txn:type_name -> keelhaul.v1.TxnRequest
-	27, // 7: keelhaul.v1.Request.lease_renew:type_name -> keelhaul.v1.LeaseRenewRequest
-	28, // 8: keelhaul.v1.Request.lease_grant:type_name -> keelhaul.v1.LeaseGrantRequest
-	29, // 9: keelhaul.v1.Request.lease_revoke:type_name -> keelhaul.v1.LeaseRevokeRequest
-	30, // 10: keelhaul.v1.Request.lease_time_to_live:type_name -> keelhaul.v1.LeaseTimeToLiveRequest
-	31, // 11: keelhaul.v1.Request.lease_list:type_name -> keelhaul.v1.LeaseListRequest
-	32, // 12: keelhaul.v1.Request.history:type_name -> keelhaul.v1.HistoryRequest
-	33, // 13: keelhaul.v1.Request.compact:type_name -> keelhaul.v1.CompactRequest
-	5,  // 14: keelhaul.v1.Request.session_open:type_name -> keelhaul.v1.SessionOpenRequest
-	7,  // 15: keelhaul.v1.Request.session_close:type_name -> keelhaul.v1.SessionCloseRequest
-	9,  // 16: keelhaul.v1.Request.status:type_name -> keelhaul.v1.StatusRequest
-	11, // 17: keelhaul.v1.Request.hash:type_name -> keelhaul.v1.HashRequest
-	17, // 18: keelhaul.v1.Request.epochs:type_name -> keelhaul.v1.EpochsRequest
-	34, // 19: keelhaul.v1.Request.backup:type_name -> keelhaul.v1.BackupRequest
-	35, // 20: keelhaul.v1.Request.restore:type_name -> keelhaul.v1.RestoreRequest
-	36, // 21: keelhaul.v1.Request.producer_list:type_name -> keelhaul.v1.ProducerListRequest
-	37, // 22: keelhaul.v1.Request.producer_retire:type_name -> keelhaul.v1.ProducerRetireRequest
-	38, // 23: keelhaul.v1.Request.audit:type_name -> keelhaul.v1.AuditRequest
-	39, // 24: keelhaul.v1.Request.audit_set:type_name -> keelhaul.v1.AuditSetRequest
-	40, // 25: keelhaul.v1.Request.audit_list:type_name -> keelhaul.v1.AuditListRequest
-	41, // 26: keelhaul.v1.Request.mirror:type_name -> keelhaul.v1.MirrorRequest
-	42, // 27: keelhaul.v1.Request.expiry_votes:type_name -> keelhaul.v1.ExpiryVotes
-	13, // 28: keelhaul.v1.Request.revocations:type_name -> keelhaul.v1.RevocationsRequest
-	15, // 29: keelhaul.v1.Request.next_manifest:type_name -> keelhaul.v1.NextManifestRequest
-	3,  // 30: keelhaul.v1.Response.header:type_name -> keelhaul.v1.Header
-	0,  // 31: keelhaul.v1.Response.error:type_name -> keelhaul.v1.Error
-	20, // 32: keelhaul.v1.Response.compacted_keys:type_name -> keelhaul.v1.KeyRange
-	3,  // 33: keelhaul.v1.Response.first_header:type_name -> keelhaul.v1.Header
-	43, // 34: keelhaul.v1.Response.range:type_name -> keelhaul.v1.RangeResponse
-	44, // 35: keelhaul.v1.Response.put:type_name -> keelhaul.v1.PutResponse
-	45, // 36: keelhaul.v1.Response.delete_range:type_name -> keelhaul.v1.DeleteRangeResponse
-	46, // 37: keelhaul.v1.Response.add:type_name -> keelhaul.v1.AddResponse
-	47, // 38: keelhaul.v1.Response.txn:type_name -> keelhaul.v1.TxnResponse
-	48, // 39: keelhaul.v1.Response.lease_renew:type_name -> keelhaul.v1.LeaseRenewResponse
-	49, // 40: keelhaul.v1.Response.lease_grant:type_name -> keelhaul.v1.LeaseGrantResponse
-	50, // 41: keelhaul.v1.Response.lease_revoke:type_name -> keelhaul.v1.LeaseRevokeResponse
-	51, // 42: keelhaul.v1.Response.lease_time_to_live:type_name -> keelhaul.v1.LeaseTimeToLiveResponse
-	52, // 43: keelhaul.v1.Response.lease_list:type_name -> keelhaul.v1.LeaseListResponse
-	53, // 44: keelhaul.v1.Response.history:type_name -> keelhaul.v1.HistoryResponse
-	54, // 45: keelhaul.v1.Response.compact:type_name -> keelhaul.v1.CompactResponse
-	6,  // 46: keelhaul.v1.Response.session_open:type_name -> keelhaul.v1.SessionOpenResponse
-	8,  // 47: keelhaul.v1.Response.session_close:type_name -> keelhaul.v1.SessionCloseResponse
-	10, // 48: keelhaul.v1.Response.status:type_name -> keelhaul.v1.StatusResponse
-	12, // 49: keelhaul.v1.Response.hash:type_name -> keelhaul.v1.HashResponse
-	18, // 50: keelhaul.v1.Response.epochs:type_name -> keelhaul.v1.EpochsResponse
-	55, // 51: keelhaul.v1.Response.backup:type_name -> keelhaul.v1.BackupResponse
-	56, // 52: keelhaul.v1.Response.restore:type_name -> keelhaul.v1.RestoreResponse
-	57, // 53: keelhaul.v1.Response.producer_list:type_name -> keelhaul.v1.ProducerListResponse
-	58, // 54: keelhaul.v1.Response.producer_retire:type_name -> keelhaul.v1.ProducerRetireResponse
-	59, // 55: keelhaul.v1.Response.audit:type_name -> keelhaul.v1.AuditResponse
-	60, // 56: keelhaul.v1.Response.audit_set:type_name -> keelhaul.v1.AuditTrails
-	60, // 57: keelhaul.v1.Response.audit_list:type_name -> keelhaul.v1.AuditTrails
-	61, // 58: keelhaul.v1.Response.mirror:type_name -> keelhaul.v1.MirrorResponse
-	14, // 59: keelhaul.v1.Response.revocations:type_name -> keelhaul.v1.RevocationsResponse
-	16, // 60: keelhaul.v1.Response.next_manifest:type_name -> keelhaul.v1.NextManifestResponse
-	19, // 61: keelhaul.v1.EpochsResponse.epochs:type_name -> keelhaul.v1.Epoch
-	20, // 62: keelhaul.v1.Epoch.lost_keys:type_name -> keelhaul.v1.KeyRange
-	62, // 63: keelhaul.v1.Epoch.restore:type_name -> keelhaul.v1.Restore
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	5,  // 0: keelhaul.v1.Request.session:type_name -> keelhaul.v1.Session
+	22, // 1: keelhaul.v1.Request.producer:type_name -> keelhaul.v1.Producer
+	4,  // 2: keelhaul.v1.Request.for_reserve:type_name -> keelhaul.v1.ForReserve
+	23, // 3: keelhaul.v1.Request.range:type_name -> keelhaul.v1.RangeRequest
+	24, // 4: keelhaul.v1.Request.put:type_name -> keelhaul.v1.PutRequest
+	25, // 5: keelhaul.v1.Request.delete_range:type_name -> keelhaul.v1.DeleteRangeRequest
+	26, // 6: keelhaul.v1.Request.add:type_name -> keelhaul.v1.AddRequest
+	27, // 7: keelhaul.v1.Request.txn:type_name -> keelhaul.v1.TxnRequest
+	28, // 8: keelhaul.v1.Request.lease_renew:type_name -> keelhaul.v1.LeaseRenewRequest
+	29, // 9: keelhaul.v1.Request.lease_grant:type_name -> keelhaul.v1.LeaseGrantRequest
+	30, // 10: keelhaul.v1.Request.lease_revoke:type_name -> keelhaul.v1.LeaseRevokeRequest
+	31, // 11: keelhaul.v1.Request.lease_time_to_live:type_name -> keelhaul.v1.LeaseTimeToLiveRequest
+	32, // 12: keelhaul.v1.Request.lease_list:type_name -> keelhaul.v1.LeaseListRequest
+	33, // 13: keelhaul.v1.Request.history:type_name -> keelhaul.v1.HistoryRequest
+	34, // 14: keelhaul.v1.Request.compact:type_name -> keelhaul.v1.CompactRequest
+	6,  // 15: keelhaul.v1.Request.session_open:type_name -> keelhaul.v1.SessionOpenRequest
+	8,  // 16: keelhaul.v1.Request.session_close:type_name -> keelhaul.v1.SessionCloseRequest
+	10, // 17: keelhaul.v1.Request.status:type_name -> keelhaul.v1.StatusRequest
+	12, // 18: keelhaul.v1.Request.hash:type_name -> keelhaul.v1.HashRequest
+	18, // 19: keelhaul.v1.Request.epochs:type_name -> keelhaul.v1.EpochsRequest
+	35, // 20: keelhaul.v1.Request.backup:type_name -> keelhaul.v1.BackupRequest
+	36, // 21: keelhaul.v1.Request.restore:type_name -> keelhaul.v1.RestoreRequest
+	37, // 22: keelhaul.v1.Request.producer_list:type_name -> keelhaul.v1.ProducerListRequest
+	38, // 23: keelhaul.v1.Request.producer_retire:type_name -> keelhaul.v1.ProducerRetireRequest
+	39, // 24: keelhaul.v1.Request.audit:type_name -> keelhaul.v1.AuditRequest
+	40, // 25: keelhaul.v1.Request.audit_set:type_name -> keelhaul.v1.AuditSetRequest
+	41, // 26: keelhaul.v1.Request.audit_list:type_name -> keelhaul.v1.AuditListRequest
+	42, // 27: keelhaul.v1.Request.mirror:type_name -> keelhaul.v1.MirrorRequest
+	43, // 28: keelhaul.v1.Request.expiry_votes:type_name -> keelhaul.v1.ExpiryVotes
+	14, // 29: keelhaul.v1.Request.revocations:type_name -> keelhaul.v1.RevocationsRequest
+	16, // 30: keelhaul.v1.Request.next_manifest:type_name -> keelhaul.v1.NextManifestRequest
+	3,  // 31: keelhaul.v1.Response.header:type_name -> keelhaul.v1.Header
+	0,  // 32: keelhaul.v1.Response.error:type_name -> keelhaul.v1.Error
+	21, // 33: keelhaul.v1.Response.compacted_keys:type_name -> keelhaul.v1.KeyRange
+	3,  // 34: keelhaul.v1.Response.first_header:type_name -> keelhaul.v1.Header
+	44, // 35: keelhaul.v1.Response.range:type_name -> keelhaul.v1.RangeResponse
+	45, // 36: keelhaul.v1.Response.put:type_name -> keelhaul.v1.PutResponse
+	46, // 37: keelhaul.v1.Response.delete_range:type_name -> keelhaul.v1.DeleteRangeResponse
+	47, // 38: keelhaul.v1.Response.add:type_name -> keelhaul.v1.AddResponse
+	48, // 39: keelhaul.v1.Response.txn:type_name -> keelhaul.v1.TxnResponse
+	49, // 40: keelhaul.v1.Response.lease_renew:type_name -> keelhaul.v1.LeaseRenewResponse
+	50, // 41: keelhaul.v1.Response.lease_grant:type_name -> keelhaul.v1.LeaseGrantResponse
+	51, // 42: keelhaul.v1.Response.lease_revoke:type_name -> keelhaul.v1.LeaseRevokeResponse
+	52, // 43: keelhaul.v1.Response.lease_time_to_live:type_name -> keelhaul.v1.LeaseTimeToLiveResponse
+	53, // 44: keelhaul.v1.Response.lease_list:type_name -> keelhaul.v1.LeaseListResponse
+	54, // 45: keelhaul.v1.Response.history:type_name -> keelhaul.v1.HistoryResponse
+	55, // 46: keelhaul.v1.Response.compact:type_name -> keelhaul.v1.CompactResponse
+	7,  // 47: keelhaul.v1.Response.session_open:type_name -> keelhaul.v1.SessionOpenResponse
+	9,  // 48: keelhaul.v1.Response.session_close:type_name -> keelhaul.v1.SessionCloseResponse
+	11, // 49: keelhaul.v1.Response.status:type_name -> keelhaul.v1.StatusResponse
+	13, // 50: keelhaul.v1.Response.hash:type_name -> keelhaul.v1.HashResponse
+	19, // 51: keelhaul.v1.Response.epochs:type_name -> keelhaul.v1.EpochsResponse
+	56, // 52: keelhaul.v1.Response.backup:type_name -> keelhaul.v1.BackupResponse
+	57, // 53: keelhaul.v1.Response.restore:type_name -> keelhaul.v1.RestoreResponse
+	58, // 54: keelhaul.v1.Response.producer_list:type_name -> keelhaul.v1.ProducerListResponse
+	59, // 55: keelhaul.v1.Response.producer_retire:type_name -> keelhaul.v1.ProducerRetireResponse
+	60, // 56: keelhaul.v1.Response.audit:type_name -> keelhaul.v1.AuditResponse
+	61, // 57: keelhaul.v1.Response.audit_set:type_name -> keelhaul.v1.AuditTrails
+	61, // 58: keelhaul.v1.Response.audit_list:type_name -> keelhaul.v1.AuditTrails
+	62, // 59: keelhaul.v1.Response.mirror:type_name -> keelhaul.v1.MirrorResponse
+	15, // 60: keelhaul.v1.Response.revocations:type_name -> keelhaul.v1.RevocationsResponse
+	17, // 61: keelhaul.v1.Response.next_manifest:type_name -> keelhaul.v1.NextManifestResponse
+	20, // 62: keelhaul.v1.EpochsResponse.epochs:type_name -> keelhaul.v1.Epoch
+	21, // 63: keelhaul.v1.Epoch.lost_keys:type_name -> keelhaul.v1.KeyRange
+	63, // 64: keelhaul.v1.Epoch.restore:type_name -> keelhaul.v1.Restore
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_keelhaul_v1_request_proto_init() }
@@ -2836,7 +2903,7 @@ func file_keelhaul_v1_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelhaul_v1_request_proto_rawDesc), len(file_keelhaul_v1_request_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

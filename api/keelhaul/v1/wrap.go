@@ -9,6 +9,7 @@ package keelhaulv1
 import (
 	"encoding/hex"
 	"slices"
+	"strconv"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 )
@@ -107,4 +108,12 @@ func appendMessage(buffer []byte, m message) []byte {
 func GroupCheck(group string) string {
 	sum := checksum.Of([]byte(group))
 	return hex.EncodeToString(sum[:8])
+}
+
+// SiteCheck is the check in a [Standing].
+func SiteCheck(group string, succession uint32) string {
+	if succession > 0 {
+		group += "/" + strconv.FormatUint(uint64(succession), 10)
+	}
+	return GroupCheck(group)
 }

@@ -25,6 +25,7 @@ const maxLinks = 16
 
 var (
 	errNoGateway    = status.Error(codes.PermissionDenied, `this is not a gateway's certificate; "keelhaul cert issue --gateway-for" makes one`)
+	errUnfilled     = status.Error(codes.Unavailable, backend.ErrReserve.Error())
 	errTooManyLinks = status.Error(codes.ResourceExhausted, "too many gateways use this certificate")
 )
 
@@ -38,6 +39,9 @@ type Config struct {
 	Wait func() time.Duration
 	// Now is the group's time.
 	Now func() time.Time
+	// Succession is as in a [pb.Standing]. Unless that is zero, Unfilled reports whether the reserve may still await its restore.
+	Succession uint32
+	Unfilled   func() bool
 }
 
 // Dock is the service keelhaul.v1.Gateways of one replica.

@@ -172,6 +172,8 @@ func (l *link) objection(now time.Time) error {
 		return status.Error(codes.Unauthenticated, "the gateway's certificate has been revoked")
 	case err != nil:
 		return status.Error(codes.Unavailable, err.Error())
+	case l.dock.config.Succession > 0 && l.dock.config.Unfilled(): // A gateway that heard its standing would leave the old site for good.
+		return errUnfilled
 	case l.failure != nil:
 		return l.failure
 	case l.call.Closed() || l.call.Ended() != nil || now.Sub(l.heardAt).Abs() > longestSilence:
@@ -206,7 +208,7 @@ func (l *link) news(now time.Time) *pb.Standing {
 	config := &l.dock.config
 	manifest, group, name := config.Backend.Manifest(), config.Backend.Group(), config.Native.Group()
 	s := &pb.Standing{
-		Group: name, Check: pb.GroupCheck(config.Native.Group()), Seat: int32(group.Self), Leader: int32(group.Leader),
+		Group: name, Succession: config.Succession, Check: pb.SiteCheck(config.Native.Group(), config.Succession), Seat: int32(group.Self), Leader: int32(group.Leader),
 		Weary: config.Weary(), Gateways: uint32(len(l.dock.Gateways())), Manifest: uint32(manifest), Attached: l.feed.sieve != nil,
 		Wait: uint32(config.Wait().Milliseconds()),
 	}

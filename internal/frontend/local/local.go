@@ -6,6 +6,7 @@
 package local
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
@@ -113,6 +115,9 @@ var errWarming = fmt.Errorf("%w: too many requests at this replica for keys that
 
 // Submit implements [backend.Backend]. Cold keys have a ration of their own, since one limit on all would refuse the warm ones too.
 func (b *Backend) Submit(request backend.Request, done func(backend.Reply, error)) {
+	if b.config.Succession > 0 {
+		done = refuseIfUnfilled(request.Wrapped, done)
+	}
 	if request.Renewal || b.host.Admits(request.Wrapped) || b.Refusal() != nil {
 		b.Batcher.Submit(request, done)
 	} else if b.Metrics.Refused.Inc(); b.cold.Add(1) > coldRetries {
@@ -121,6 +126,22 @@ func (b *Backend) Submit(request backend.Request, done func(backend.Reply, error
 		done(backend.Reply{}, errWarming)
 	}
 }
+
+// refuseIfUnfilled turns the answer of a reserve that awaits its restore into a refusal, which sends any client elsewhere.
+func refuseIfUnfilled(request []byte, done func(backend.Reply, error)) func(backend.Reply, error) {
+	return func(reply backend.Reply, err error) {
+		if len(reply.Wrapped) == unfilledBytes && bytes.Equal(reply.Wrapped, unfilled(request)) {
+			reply, err = backend.Reply{}, backend.ErrReserve
+		}
+		done(reply, err)
+	}
+}
+
+func unfilled(request []byte) []byte {
+	return pb.WrapResponse(&pb.Response{Error: pb.Error_ERROR_RESERVE}, request)
+}
+
+var unfilledBytes = len(unfilled(pb.WrapRequest(new(pb.Request))))
 
 // Wake implements [batcher.Destination].
 func (b *Backend) Wake() { b.host.Wake() }

@@ -44,6 +44,7 @@ const (
 	requestAudit          = 36
 	requestAuditSet       = 37
 	requestAuditList      = 38
+	requestForReserve     = 50
 	requestMirror         = 52
 
 	txnSuccess, txnFailure = 2, 3
@@ -88,7 +89,7 @@ type skim struct {
 func (s *skim) request(message []byte) {
 	s.fields(message, func(number protowire.Number, value []byte) {
 		switch number {
-		case requestSession, requestProducer:
+		case requestSession, requestProducer, requestForReserve:
 			return
 		case requestRange, requestTimeToLive, requestLeaseList, requestHistory, requestStatus, requestHash, requestEpochs, requestBackup, requestProducerList,
 			requestAudit, requestAuditList, requestMirror:

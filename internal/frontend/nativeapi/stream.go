@@ -356,7 +356,7 @@ func (s *Service) markBusy(replies []pb.Reply) {
 				asked, ready = true, s.backend.Ready() == nil && !backend.Lags(s.backend)
 				s.refused.Store(new(time.Now()))
 			}
-			replies[i].Busy = ready
+			replies[i].Busy = ready && replies[i].Reason != backend.ErrReserve.Error()
 		}
 	}
 }

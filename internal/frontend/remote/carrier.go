@@ -112,7 +112,7 @@ func (c *carrier) tick(now time.Time) error {
 		c.calm = 0
 	}
 	c.reviewBlackout(now)
-	if c.group != "" && pb.GroupCheck(c.group) != c.groupCheck {
+	if c.group != "" && pb.SiteCheck(c.group, c.succession) != c.groupCheck {
 		return corrupt.MemoryError("the group's name has changed")
 	}
 	return c.marks.review(now)

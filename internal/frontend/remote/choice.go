@@ -48,6 +48,8 @@ type chooser struct {
 	majority int
 	// group is empty until the gateway has joined one.
 	group, groupCheck string
+	// succession is that of the latest site that it has met. It never goes back to an earlier one.
+	succession        uint32
 	groupTime, timeAt time.Time
 	// unwell is how long the current link has not been good, and scoutIn the time until the next look around.
 	unwell, scoutIn time.Duration
@@ -71,12 +73,31 @@ func (c *chooser) groupID() uint64 {
 // vet refuses a replica of another group.
 func (c *carrier) vet(l *link) error {
 	switch s := l.standing; {
-	case s == nil || s.Check != pb.GroupCheck(s.Group):
+	case s == nil || s.Check != pb.SiteCheck(s.Group, s.Succession):
 		return errors.New("the group's name was damaged on its way")
 	case c.group != "" && s.Group != c.group:
 		return fmt.Errorf("it is of the group %s, and this gateway serves %s", s.Group, c.group)
+	case s.Succession < c.succession:
+		return errSucceeded
 	}
 	return nil
+}
+
+var errSucceeded = errors.New("a reserve has taken its site's place")
+
+// followSuccessor leaves a site as soon as a later one is heard. A reserve takes no link until it has been filled.
+func (c *carrier) followSuccessor(now time.Time) {
+	heard := slices.DeleteFunc(slices.Clone(c.links), func(l *link) bool { return l.ended || l.standing == nil || l.standing.Group != c.group })
+	for _, l := range heard {
+		if s := l.standing; s.Succession > c.succession && c.vet(l) == nil {
+			c.succession, c.groupCheck = s.Succession, s.Check
+		}
+	}
+	for _, l := range heard {
+		if l.standing.Succession < c.succession {
+			c.drop(l, errSucceeded, now)
+		}
+	}
 }
 
 // drop ends a link that has failed.
@@ -107,6 +128,9 @@ func (c *carrier) candidates() []*link {
 }
 
 func (c *carrier) choose(now time.Time) {
+	if slices.ContainsFunc(c.links, func(l *link) bool { return l.standing.GetSuccession() != c.succession }) {
+		c.followSuccessor(now)
+	}
 	own := c.current.grade()
 	if c.unwell = max(c.unwell, 0) + tick; own == good {
 		c.unwell = 0
@@ -167,7 +191,7 @@ func (c *carrier) join(heard []*link, now time.Time) {
 	maps.DeleteFunc(votes, func(_ string, count int) bool { return count < most })
 	for _, l := range heard {
 		if len(votes) == 1 && votes[l.standing.Group] > 0 {
-			c.group, c.groupCheck = l.standing.Group, l.standing.Check
+			c.group, c.groupCheck = l.standing.Group, pb.GroupCheck(l.standing.Group)
 		}
 	}
 	for _, l := range heard {

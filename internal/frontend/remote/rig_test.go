@@ -98,11 +98,13 @@ func story(t *testing.T, replicas int, tell func(*rig)) {
 	})
 }
 
-func (r *rig) addReplica() *replica {
+func (r *rig) addReplica() *replica { return r.addToSite(0, nil) }
+
+func (r *rig) addToSite(succession uint32, unfilled func() bool) *replica {
 	p := &replica{Backend: r.Backend, rig: r, address: fmt.Sprintf("r%d:2379", len(r.replicas)+1), port: memnet.Listen(1 << 20)}
 	r.replicas = append(r.replicas, p)
 	broker := watch.NewBroker(p)
-	p.dock = dock.New(dock.Config{Wait: func() time.Duration { return time.Duration(p.wait.Load()) }, Backend: p, Native: nativeapi.New(p, broker), Weary: p.weary.Load, Now: func() time.Time { return time.Now().Add(time.Hour) }})
+	p.dock = dock.New(dock.Config{Wait: func() time.Duration { return time.Duration(p.wait.Load()) }, Backend: p, Native: nativeapi.New(p, broker), Weary: p.weary.Load, Succession: succession, Unfilled: unfilled, Now: func() time.Time { return time.Now().Add(time.Hour) }})
 	server, controller := rpc.New(rpc.Config{}, p.dock), access.New(access.Config{})
 	r.running.Go(func() {
 		server.Run(r.ctx)

@@ -99,6 +99,11 @@ func Fill(ctx context.Context, ask Ask, summary *pb.Summary, pages Pages) (*pb.E
 	return restorer{ctx: ctx, ask: ask, onlyIfEmpty: true}.restore(summary, pages)
 }
 
+// Drill is Fill for a reserve, which then drops the backup, and goes on waiting.
+func Drill(ctx context.Context, ask Ask, summary *pb.Summary, pages Pages) (*pb.Epoch, error) {
+	return restorer{ctx: ctx, ask: ask, onlyIfEmpty: true, drill: true}.restore(summary, pages)
+}
+
 func (r restorer) restore(summary *pb.Summary, pages Pages) (*pb.Epoch, error) {
 	r.id = 1 + rand.N[uint32](math.MaxUint32)
 	epoch, err := r.run(summary, pages)
@@ -113,11 +118,12 @@ type restorer struct {
 	ask         Ask
 	id          uint32
 	onlyIfEmpty bool
+	drill       bool
 }
 
 func (r restorer) run(summary *pb.Summary, pages Pages) (*pb.Epoch, error) {
 	for more := true; more; {
-		response, err := r.step(&pb.RestoreRequest{Step: &pb.RestoreRequest_Begin{Begin: summary}, OnlyIfEmpty: r.onlyIfEmpty, EndsHolds: true})
+		response, err := r.step(&pb.RestoreRequest{Step: &pb.RestoreRequest_Begin{Begin: summary}, OnlyIfEmpty: r.onlyIfEmpty, EndsHolds: true, Drill: r.drill})
 		if err != nil {
 			return nil, err
 		}

@@ -27,6 +27,9 @@ func (g *Group) StartGateway(name string, rights ...string) (*Gateway, error) {
 	return g.startGateway(name, rights, nil)
 }
 
+// AddSite makes the gateways that are started from now on know another site's replicas too.
+func (g *Group) AddSite(other *Group) { g.otherSites = append(g.otherSites, other.Endpoints()...) }
+
 // StartGateways starts several that tell their clients of each other.
 func (g *Group) StartGateways(count int) (all []*Gateway, _ error) {
 	var addresses []string
@@ -56,7 +59,7 @@ func (g *Group) startGateway(name string, rights, advertised []string) (*Gateway
 	}
 	host, port := g.gatewayPlace(len(g.gateways))
 	address := fmt.Sprint(host, ":", port)
-	arguments := []string{g.options.Binary, "gateway", "--listen", address, "--endpoints", strings.Join(g.Endpoints(), ",")}
+	arguments := []string{g.options.Binary, "gateway", "--listen", address, "--endpoints", strings.Join(append(g.Endpoints(), g.otherSites...), ",")}
 	if advertised != nil {
 		arguments = append(arguments, "--advertise", strings.Join(advertised, ","))
 	}

@@ -43,6 +43,8 @@ type Options struct {
 	TLS bool
 	// Authority is the directory of a group whose authority this one keeps.
 	Authority string
+	// ReserveFor is that of a group which this one is to succeed.
+	ReserveFor string
 	// Parent is where the group's directory is made, and Logs where each replica's output goes.
 	Parent, Logs string
 	// Hosts are the replicas' addresses, if they are not to be on loopback.
@@ -61,6 +63,8 @@ type Options struct {
 type Group struct {
 	// ID is what its answers bear.
 	ID uint64
+
+	otherSites []string
 
 	options  Options
 	noRunDir bool // the server is too old to know --run-dir
@@ -106,6 +110,9 @@ func Start(options Options) (_ *Group, err error) {
 	}
 	if options.Hosts != nil {
 		args = append(args, "--hosts", strings.Join(options.Hosts, ","))
+	}
+	if options.ReserveFor != "" {
+		args = append(args, "--reserve-for", options.ReserveFor)
 	}
 	if options.Authority != "" {
 		args = append(args, "--authority", options.Authority)

@@ -126,7 +126,7 @@ func (g *Group) tell(to manifest.Member, c call) (*change.Report, error) {
 	if err := g.post(to, TellPath, c, report); err != nil {
 		return nil, err
 	}
-	if report.Group != g.Group.GroupName() || report.Seat != to.Seat {
+	if report.Group != g.Group.SiteName() || report.Seat != to.Seat {
 		return nil, fmt.Errorf("%v of group %s answers at its address", report.Seat, report.Group)
 	}
 	return report, nil
