@@ -154,8 +154,16 @@ func parseEndpoints(endpoints []string) (addresses []string, secure bool, err er
 func (c *Client) Do(ctx context.Context, op Op) (Result, error) {
 	request := c.sequences.follow(op.request())
 	response, err := c.Ask(ctx, request)
+	return c.conclude(request, op.fence != nil, response, err)
+}
+
+func (c *Client) conclude(request *pb.Request, fenced bool, response *pb.Response, err error) (Result, error) {
+	result, err := resultOf(response, err)
+	if fenced {
+		result, err = unfence(result, err)
+	}
 	c.sequences.learn(request, response, err)
-	return resultOf(response, err)
+	return result, err
 }
 
 // Go starts an operation and returns at once; the operation's bytes have been
@@ -163,10 +171,9 @@ func (c *Client) Do(ctx context.Context, op Op) (Result, error) {
 // replies wait for done, so it must not block, though it may call Go. The end
 // of ctx is noticed within 50 ms.
 func (c *Client) Go(ctx context.Context, op Op, done func(Result, error)) {
-	request := c.sequences.follow(op.request())
+	request, fenced := c.sequences.follow(op.request()), op.fence != nil
 	c.begin(ctx, request, false, func(response *pb.Response, err error) {
-		c.sequences.learn(request, response, err)
-		done(resultOf(response, err))
+		done(c.conclude(request, fenced, response, err))
 	})
 }
 

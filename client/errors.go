@@ -17,6 +17,7 @@ var (
 	ErrOverflow       error = pb.Error_ERROR_OVERFLOW
 	ErrNoSpace        error = pb.Error_ERROR_NO_SPACE
 	ErrTooLarge       error = pb.Error_ERROR_REQUEST_TOO_LARGE
+	ErrTooManyOps     error = pb.Error_ERROR_TOO_MANY_OPS
 	// ErrDenied means that the client's certificate does not allow the request. Another
 	// client's lease is not denied, but not found.
 	ErrDenied      error = pb.Error_ERROR_DENIED
@@ -61,6 +62,8 @@ var (
 	ErrLeaseLapsed = errors.New("keelhaul: lease may have lapsed")
 	// ErrReleased means that a lease or lock was given up by its holder.
 	ErrReleased = errors.New("keelhaul: released")
+	// ErrFenced means that the condition of an [Op.Fenced] failed, and nothing changed.
+	ErrFenced = errors.New("keelhaul: the lock is no longer held")
 	// ErrLocked is how [Client.TryLock] fails when the lock is held.
 	ErrLocked = errors.New("keelhaul: lock is held by another")
 

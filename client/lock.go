@@ -53,7 +53,18 @@ func (c *Client) TryLock(ctx context.Context, name string, options LockOptions) 
 // lock, so have what the lock protects refuse a token below one that it has seen.
 func (l *Lock) Token() uint64 { return l.token }
 
-// Held is the fence for writes to the group itself: If(lock.Held()).Then(...).
+// Key is the holder's key in the lock's queue. With the token, it lets another process make a [Fence].
+func (l *Lock) Key() string { return l.key }
+
+// Fence is [Lock.Held] for a process that works for the holder, and has been told its key and token.
+// It holds while the group has that key at the head of its queue.
+func Fence(key string, token uint64) Condition {
+	held := Created(Key(key), Equal, max(token, 1))
+	held.also = &hold{first: Created(Prefix(key[:strings.LastIndexByte(key, '/')+1]), Greater, token-1)}
+	return held
+}
+
+// Held is the fence for writes to the group itself: see [Op.Fenced], or use it in an [If].
 // It holds while the lock's key is the first of its queue. A reset can bring back an earlier one.
 // It can also bring back this one, so the fence fails once [Lock.Err] is set.
 func (l *Lock) Held() Condition {
@@ -65,13 +76,16 @@ func (l *Lock) Held() Condition {
 // A hold is what a fence demands beyond its key.
 type hold struct {
 	first Condition
+	// lease is nil in a [Fence].
 	lease *Lease
 }
+
+func (h *hold) isOver() bool { return h.lease != nil && h.lease.Err() != nil }
 
 // now returns that demand. Once the hold is over, it contradicts the one on the key.
 // A numbered write must stay the same, so that its repeat is known. It names the key as released instead.
 func (h *hold) now(key Condition, numbered bool) *Condition {
-	if numbered || h.lease.Err() == nil {
+	if numbered || !h.isOver() {
 		return &h.first
 	}
 	key.relation = NotEqual

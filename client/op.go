@@ -1,6 +1,7 @@
 package client
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -20,8 +21,9 @@ type Op struct {
 	limit, revision int64
 	txn             *txn
 	once            *Producer
+	fence           *Condition
 
-	keysOnly, countOnly, descending, previous bool
+	keysOnly, countOnly, descending, previous, terse bool
 }
 
 type opKind uint8
@@ -124,7 +126,7 @@ func (op Op) KeysOnly() Op { op.keysOnly = true; return op }
 // Descending makes a List begin with the highest key.
 func (op Op) Descending() Op { op.descending = true; return op }
 
-// WithLease makes a Put's key end with a lease, or names the lease that a
+// WithLease makes the keys of a Put or a PutMany end with a lease, or names the lease that a
 // GrantLease makes, which needs all rights.
 func (op Op) WithLease(lease LeaseID) Op { op.lease = lease; return op }
 
@@ -137,13 +139,35 @@ type txn struct {
 }
 
 // If begins a transaction. All its writes share one index, and it may write a
-// key only once. See [Result.Succeeded] and [Result.Results].
+// key only once. Each of its lists may have 1,000 items. See [Result.Succeeded] and [Result.Results].
 func If(conditions ...Condition) Op {
 	return Op{kind: opTxn, txn: &txn{conditions: conditions}}
 }
 
 // Txn is a transaction without conditions.
 func Txn(ops ...Op) Op { return If().Then(ops...) }
+
+// PutMany writes some keys and deletes others, up to 1,000 in all, at one index. It is a transaction that gives no
+// [Result.Results], so that [Op.Once] suits it at any length.
+func PutMany(values map[string][]byte, deletions ...string) Op {
+	var steps []Op
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		steps = append(steps, Put(key, values[key]))
+	}
+	for _, key := range slices.Sorted(slices.Values(deletions)) {
+		steps = append(steps, Delete(key))
+	}
+	op := Txn(steps...)
+	op.terse = true
+	return op
+}
+
+// Fenced makes an operation on keys fail with [ErrFenced] unless a condition holds, such as [Lock.Held].
+// That leaves the sequence of an [Op.Once] unused. On a step of a transaction, Fenced is an error.
+func (op Op) Fenced(held Condition) Op {
+	op.fence = &held
+	return op
+}
 
 // Then adds what a transaction does if all its conditions hold.
 func (op Op) Then(ops ...Op) Op {

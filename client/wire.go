@@ -12,6 +12,9 @@ import (
 
 // request turns the zero Op into an empty request, which the group rejects.
 func (op *Op) request() *pb.Request {
+	if op.fence != nil {
+		return op.fencedRequest()
+	}
 	request := new(pb.Request)
 	switch lease := int64(op.lease); op.kind {
 	case opRead:
@@ -23,8 +26,8 @@ func (op *Op) request() *pb.Request {
 	case opAdd:
 		request.Op = &pb.Request_Add{Add: op.addRequest()}
 	case opTxn:
-		if txn := op.txn.request(op.once != nil); txn != nil {
-			request.Op = &pb.Request_Txn{Txn: txn}
+		if txn := op.txnRequest(op.once != nil); txn != nil {
+			request.Op = &pb.Request_Txn{Txn: txn.Lengthen()}
 		}
 	case opGrant:
 		request.Op = &pb.Request_LeaseGrant{LeaseGrant: &pb.LeaseGrantRequest{Id: lease, Ttl: op.number}}
@@ -45,9 +48,34 @@ func (op *Op) request() *pb.Request {
 	return request
 }
 
+// fencedRequest is that of the HTTP API, so that either can repeat a producer's write.
+func (op *Op) fencedRequest() *pb.Request {
+	inner := *op
+	inner.fence, inner.once = nil, nil
+	outer := If(*op.fence).Then(inner)
+	outer.once = op.once
+	request := outer.request()
+	if request.Producer != nil {
+		request.Producer.Fenced = true
+	}
+	return request
+}
+
+// unfence turns the answer to a fenced request into that to its operation.
+func unfence(result Result, err error) (Result, error) {
+	if err != nil {
+		return result, err
+	} else if !result.Succeeded || len(result.Results) != 1 {
+		return Result{Stamp: result.Stamp}, ErrFenced
+	}
+	inner := result.Results[0]
+	inner.Duplicate, inner.First = result.Duplicate, result.First
+	return inner, nil
+}
+
 // step returns nil for an operation that cannot be part of a transaction.
 func (op *Op) step(numbered bool) *pb.Op {
-	if op.once != nil {
+	if op.once != nil || op.fence != nil {
 		return nil
 	}
 	switch op.kind {
@@ -60,7 +88,7 @@ func (op *Op) step(numbered bool) *pb.Op {
 	case opAdd:
 		return &pb.Op{Op: &pb.Op_Add{Add: op.addRequest()}}
 	case opTxn:
-		if txn := op.txn.request(numbered); txn != nil {
+		if txn := op.txnRequest(numbered); txn != nil {
 			return &pb.Op{Op: &pb.Op_Txn{Txn: txn}}
 		}
 	}
@@ -91,11 +119,14 @@ func (op *Op) addRequest() *pb.AddRequest {
 	return &pb.AddRequest{Key: []byte(op.span.start), Delta: op.number}
 }
 
-// request returns nil if one of the steps cannot be part of a transaction.
-func (t *txn) request(numbered bool) *pb.TxnRequest {
-	valid := true
-	step := func(op *Op) *pb.Op {
-		step := op.step(numbered)
+// txnRequest returns nil if one of the steps cannot be part of a transaction.
+func (op *Op) txnRequest(numbered bool) *pb.TxnRequest {
+	t, valid := op.txn, true
+	step := func(part *Op) *pb.Op {
+		step := part.step(numbered)
+		if put := step.GetPut(); put != nil && op.terse && op.lease != 0 {
+			put.Lease = int64(op.lease)
+		}
 		valid = valid && step != nil
 		return step
 	}
@@ -103,6 +134,7 @@ func (t *txn) request(numbered bool) *pb.TxnRequest {
 		Compare: convert(t.conditions, (*Condition).compare),
 		Success: convert(t.then, step),
 		Failure: convert(t.otherwise, step),
+		Terse:   op.terse,
 	}
 	if !valid {
 		return nil
@@ -121,7 +153,7 @@ func (t *txn) released(keys [][]byte) [][]byte {
 		return keys
 	}
 	for _, c := range t.conditions {
-		if c.also != nil && c.also.lease.Err() != nil && !slices.ContainsFunc(keys, func(key []byte) bool { return string(key) == c.span.start }) {
+		if c.also != nil && c.also.isOver() && !slices.ContainsFunc(keys, func(key []byte) bool { return string(key) == c.span.start }) {
 			keys = append(keys, []byte(c.span.start))
 		}
 	}

@@ -31,7 +31,7 @@ typedef struct kh_follower kh_follower;
 typedef enum {
     KH_OK,
     KH_REFUSED,     /* The answer is no, and nothing changed. kh_refusal says why. */
-    KH_UNAVAILABLE, /* No answer came in time, or memory ran out. A put, delete, add or swap never applies. */
+    KH_UNAVAILABLE, /* No answer came in time, or memory ran out. A write to keys never applies. */
     KH_UNKNOWN      /* A write may have applied, or may yet, at most once. Repeat it only if it has a sequence. */
 } kh_status;
 
@@ -118,7 +118,7 @@ typedef struct {
     /* From 1. With it a write applies once, however often it is repeated, even by a later run of the program. Have one
      * such write under way at a time, each with a higher sequence than the last. It needs kh_config.producer. */
     uint64_t sequence;
-    /* For a put or a compare-and-set: the key ends with this lease. */
+    /* The keys that are put end with this lease. */
     const kh_lease *lease;
     /* From kh_lock. The write is refused as "fenced" unless the group finds that lock still held. */
     const kh_lease *fence;
@@ -127,7 +127,7 @@ typedef struct {
 typedef struct {
     kh_stamp stamp;  /* where the group stood once the write had applied */
     bool duplicate;  /* its sequence had applied before, and the other fields are those of the first answer */
-    bool succeeded;  /* false if a compare-and-set found the key changed, or a delete found no key */
+    bool succeeded;  /* false if a compare-and-set or kh_put_many found a key changed, or a delete found none */
     int64_t counter; /* the sum, after an add */
 } kh_result;
 
@@ -137,6 +137,24 @@ kh_status kh_put(kh_client *client, const char *key, const void *value, size_t s
 /* Writes a key if its kh_entry.modified is still this; 0 means that it must not exist. */
 kh_status kh_compare_and_set(kh_client *client, const char *key, uint64_t modified, const void *value, size_t size,
                              const kh_options *options, kh_result *result);
+
+typedef enum {
+    KH_PUT,
+    KH_DELETE,
+    KH_IF_MODIFIED /* Nothing changes unless the key's kh_entry.modified is still this. */
+} kh_action;
+
+typedef struct {
+    const char *key;
+    const void *value; /* for KH_PUT, with its size */
+    size_t size;
+    kh_action action;
+    uint64_t modified;
+} kh_step;
+
+/* Writes some keys and deletes others, up to 1,000 in all, at one index. A watch gets them as one change. */
+kh_status kh_put_many(kh_client *client, const kh_step *steps, size_t count, const kh_options *options,
+                      kh_result *result);
 
 kh_status kh_delete(kh_client *client, const char *key, const kh_options *options, kh_result *result);
 

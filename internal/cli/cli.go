@@ -20,7 +20,7 @@ import (
 // Commands returns them all.
 func Commands() []*cobra.Command {
 	return []*cobra.Command{
-		getCommand(), putCommand(), delCommand(), addCommand(), producerCommand(),
+		getCommand(), putCommand(), putManyCommand(), delCommand(), addCommand(), producerCommand(),
 		watchCommand(), leaseCommand(), lockCommand(), guardCommand(), epochsCommand(), auditCommand(), topCommand(),
 		backupCommand(), restoreCommand(), importCommand(), mirrorCommand(),
 	}

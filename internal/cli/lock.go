@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -38,7 +40,8 @@ One that has just left its process group can escape too; see docs/LIMITS.md.
 
 A whole machine can always be paused for longer than that, so the command also
 gets $KEELHAUL_LOCK_TOKEN, which is higher for each holder than for the last:
-have what the lock protects refuse a token below one that it has seen.`,
+have what the lock protects refuse a token below one that it has seen.
+For writes to the group itself, give put, put-many, del or add the flag --fenced.`,
 		Example: `  keelhaul lock switching -- ./open-feeder 7
   keelhaul lock --no-wait nightly -- sh -c 'backup --fence $KEELHAUL_LOCK_TOKEN'`,
 		Args: cobra.MinimumNArgs(1),
@@ -84,7 +87,7 @@ func (r *run) hold(lock *client.Lock, ttl time.Duration, argv []string) (status 
 		}
 	} else {
 		term := &term{lock: lock, notice: min(ttl/10, killAfter)}
-		status, err = r.runGuarded(argv, append(os.Environ(), fmt.Sprint("KEELHAUL_LOCK_TOKEN=", lock.Token())), term, ctx.Done())
+		status, err = r.runGuarded(argv, append(os.Environ(), fmt.Sprint("KEELHAUL_LOCK_TOKEN=", lock.Token()), "KEELHAUL_LOCK_KEY="+lock.Key()), term, ctx.Done())
 		if term.cut {
 			lost = errors.New("no renewal was confirmed in time")
 		}
@@ -94,4 +97,14 @@ func (r *run) hold(lock *client.Lock, ttl time.Duration, argv []string) (status 
 		return 0, fmt.Errorf("lost the lock %q, so check what was done under it: %s", r.args[0], lost.Error())
 	}
 	return status, err
+}
+
+// inheritedFence is that of the lock under which this program runs.
+func inheritedFence() (client.Condition, error) {
+	key := os.Getenv("KEELHAUL_LOCK_KEY")
+	token, err := strconv.ParseUint(os.Getenv("KEELHAUL_LOCK_TOKEN"), 10, 63)
+	if err != nil || !strings.Contains(key, "/") {
+		return client.Condition{}, errors.New(`--fenced needs $KEELHAUL_LOCK_KEY and $KEELHAUL_LOCK_TOKEN: run this command under "keelhaul lock NAME --"`)
+	}
+	return client.Fence(key, token), nil
 }

@@ -8,20 +8,29 @@ import (
 	"github.com/keelhaul/keelhaul/client"
 )
 
-// onceOptions are the flags by which a write names a producer.
+// onceOptions are the flags by which a write names a producer, or a fence.
 type onceOptions struct {
 	producer string
 	sequence uint64
+	fenced   bool
 }
 
 func (o *onceOptions) addTo(command *cobra.Command) *cobra.Command {
 	command.Flags().StringVar(&o.producer, "producer", "", "write under this `name`, so that the same command can be repeated and applies once")
 	command.Flags().Uint64Var(&o.sequence, "sequence", 0, "the producer's `number` for this write: at least 1, and above its last")
+	command.Flags().BoolVar(&o.fenced, "fenced", false, "write only while the \"keelhaul lock\" that runs this command holds its lock")
 	command.MarkFlagsRequiredTogether("producer", "sequence")
 	return command
 }
 
 func (o *onceOptions) do(r *run, op client.Op) (client.Result, error) {
+	if o.fenced {
+		fence, err := inheritedFence()
+		if err != nil {
+			return client.Result{}, err
+		}
+		op = op.Fenced(fence)
+	}
 	if !r.command.Flags().Changed("producer") {
 		return r.Do(r.ctx, op)
 	}
@@ -52,7 +61,7 @@ func producerCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "producer",
 		Short: "List and retire the names under which writes apply once",
-		Long: `A put, del or add with --producer and --sequence applies once, however often it is
+		Long: `A put, put-many, del or add with --producer and --sequence applies once, however often it is
 repeated. The group keeps each producer's latest write until the name is retired.`,
 		Example: `  keelhaul add meter/7 5 --producer rtu-7 --sequence 8812
   keelhaul producer list`,

@@ -128,6 +128,9 @@ func (o *operations) run(r *pb.TxnRequest, response *pb.TxnResponse) {
 		}
 		result.Revision = o.revision()
 	}
+	if r.Terse {
+		response.Results = nil
+	}
 }
 
 func (o *operations) rangeInTxn(r *pb.RangeRequest) *pb.RangeResponse {

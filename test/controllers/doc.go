@@ -9,10 +9,11 @@
 //	get KEY                   VALUE, or missing
 //	modified KEY              INDEX
 //	list PREFIX               entries KEY=VALUE...
-//	put KEY VALUE             ok          Each write may end with a sequence, "leased" or "fenced",
+//	put KEY VALUE             ok          Each write may end with a sequence, "leased", "fenced" or "fenced" and a sequence,
 //	swap KEY VALUE INDEX      ok or no    and its answer with "duplicate".
 //	delete KEY                ok or no
 //	add KEY DELTA             SUM
+//	many STEP,STEP...         ok or no    A step is KEY=VALUE, KEY to delete it, or KEY@INDEX for a condition.
 //	sequence                  the producer's latest
 //	stamp                     EPOCH INDEX
 //	lease TTL                 ok          ! lost

@@ -1053,10 +1053,14 @@ func (x *AddResponse) GetValue() int64 {
 // its writes share one revision. Comparisons, nested ones too, see the state
 // before the transaction; operations see the writes before them.
 type TxnRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Compare       []*Compare             `protobuf:"bytes,1,rep,name=compare,proto3" json:"compare,omitempty"`
-	Success       []*Op                  `protobuf:"bytes,2,rep,name=success,proto3" json:"success,omitempty"`
-	Failure       []*Op                  `protobuf:"bytes,3,rep,name=failure,proto3" json:"failure,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Compare []*Compare             `protobuf:"bytes,1,rep,name=compare,proto3" json:"compare,omitempty"`
+	Success []*Op                  `protobuf:"bytes,2,rep,name=success,proto3" json:"success,omitempty"`
+	Failure []*Op                  `protobuf:"bytes,3,rep,name=failure,proto3" json:"failure,omitempty"`
+	// At the top only. Each list, at any depth, may have 1,000 items in place of etcd's 128.
+	Long bool `protobuf:"varint,4,opt,name=long,proto3" json:"long,omitempty"`
+	// The response has no results, and so fits in what the group keeps for a producer.
+	Terse         bool `protobuf:"varint,5,opt,name=terse,proto3" json:"terse,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1110,6 +1114,20 @@ func (x *TxnRequest) GetFailure() []*Op {
 		return x.Failure
 	}
 	return nil
+}
+
+func (x *TxnRequest) GetLong() bool {
+	if x != nil {
+		return x.Long
+	}
+	return false
+}
+
+func (x *TxnRequest) GetTerse() bool {
+	if x != nil {
+		return x.Terse
+	}
+	return false
 }
 
 type TxnResponse struct {
@@ -1943,12 +1961,14 @@ const file_keelhaul_v1_keys_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05delta\x18\x02 \x01(\x03R\x05delta\"#\n" +
 	"\vAddResponse\x12\x14\n" +
-	"\x05value\x18\x01 \x01(\x03R\x05value\"\x92\x01\n" +
+	"\x05value\x18\x01 \x01(\x03R\x05value\"\xbc\x01\n" +
 	"\n" +
 	"TxnRequest\x12.\n" +
 	"\acompare\x18\x01 \x03(\v2\x14.keelhaul.v1.CompareR\acompare\x12)\n" +
 	"\asuccess\x18\x02 \x03(\v2\x0f.keelhaul.v1.OpR\asuccess\x12)\n" +
-	"\afailure\x18\x03 \x03(\v2\x0f.keelhaul.v1.OpR\afailure\"Z\n" +
+	"\afailure\x18\x03 \x03(\v2\x0f.keelhaul.v1.OpR\afailure\x12\x12\n" +
+	"\x04long\x18\x04 \x01(\bR\x04long\x12\x14\n" +
+	"\x05terse\x18\x05 \x01(\bR\x05terse\"Z\n" +
 	"\vTxnResponse\x12\x1c\n" +
 	"\tsucceeded\x18\x02 \x01(\bR\tsucceeded\x12-\n" +
 	"\aresults\x18\x03 \x03(\v2\x13.keelhaul.v1.ResultR\aresults\"\xe3\x01\n" +

@@ -73,13 +73,15 @@ kh_status khi_await(struct call *call) {
     return call->outcome.status;
 }
 
-/* Silence after such a request may be that of a thin link. So a small one first finds a replica that answers. */
-static bool is_large(const cJSON *request) {
-    size_t size = 0;
-    for (const cJSON *field = request ? request->child : NULL; field; field = field->next)
-        size += cJSON_IsString(field) ? strlen(field->valuestring) : 0;
-    return size > 64 << 10;
+static size_t text_in(const cJSON *item) {
+    size_t size = cJSON_IsString(item) ? strlen(item->valuestring) : 0;
+    for (const cJSON *field = item ? item->child : NULL; field; field = field->next)
+        size += text_in(field);
+    return size;
 }
+
+/* Silence after such a request may be that of a thin link. So a small one first finds a replica that answers. */
+static bool is_large(const cJSON *request) { return text_in(request) > 64 << 10; }
 
 kh_status khi_ask(kh_client *client, const char *name, cJSON *request, enum kind kind, cJSON **reply) {
     struct call call;

@@ -4,7 +4,7 @@
 #include "internal.h"
 
 /* Above any that a group takes, and small enough that a replica reads the request before it says so. */
-enum { MAX_VALUE = 2 << 20 };
+enum { MAX_VALUE = 2 << 20, MAX_STEPS = 2000 };
 
 static kh_status copy_entry(kh_client *client, const cJSON *fields, kh_entry *entry) {
     return khi_entry(fields, entry) ? KH_OK : khi_fail(&client->last, KH_UNAVAILABLE, "", "out of memory");
@@ -73,10 +73,54 @@ struct write {
     const size_t *size;
     const uint64_t *modified;
     const int64_t *delta;
+    const kh_step *steps; /* in place of the key */
+    size_t count;
 };
 
+static cJSON *with_steps(cJSON *request, const char *name, kh_action action, struct write write) {
+    cJSON *list = cJSON_CreateArray();
+    for (const kh_step *step = write.steps; list && step < write.steps + write.count; step++) {
+        if (step->action != action)
+            continue;
+        cJSON *item = khi_with_text(cJSON_CreateObject(), "key", step->key);
+        if (action == KH_PUT)
+            item = khi_with_value(item, step->value, step->size);
+        if (action == KH_IF_MODIFIED)
+            item = khi_with_number(item, "modified", step->modified);
+        if (!cJSON_AddItemToArray(list, item)) {
+            cJSON_Delete(list);
+            list = NULL;
+        }
+    }
+    return khi_with(request, name, list);
+}
+
+static cJSON *keys_of(struct write write) {
+    if (!write.steps)
+        return khi_with_text(cJSON_CreateObject(), "key", write.key);
+    cJSON *request = with_steps(cJSON_CreateObject(), "put", KH_PUT, write);
+    return with_steps(with_steps(request, "delete", KH_DELETE, write), "if", KH_IF_MODIFIED, write);
+}
+
+/* Returns what can be seen to be wrong with the steps before they are sent, or KH_OK. */
+static kh_status judge_steps(kh_client *client, struct write write) {
+    if (write.count > MAX_STEPS)
+        return refuse(client, "too_large", "there are over 1,000 keys");
+    size_t room = MAX_VALUE;
+    for (size_t i = 0; i < write.count; i++) {
+        const kh_step *step = &write.steps[i];
+        size_t size = step->action == KH_PUT ? step->size : 0;
+        if ((unsigned)step->action > KH_IF_MODIFIED || !step->key || (size > 0 && !step->value))
+            return refuse(client, "invalid", "a step lacks its action, its key or its value");
+        if (size > room || strlen(step->key) > room - size)
+            return refuse(client, "too_large", "the keys and values have over 2 MiB");
+        room -= size + strlen(step->key);
+    }
+    return KH_OK;
+}
+
 static cJSON *request_of(const kh_client *client, struct write write, const kh_options *options) {
-    cJSON *request = khi_with_text(cJSON_CreateObject(), "key", write.key);
+    cJSON *request = keys_of(write);
     if (write.size)
         request = khi_with_value(request, write.value, *write.size);
     if (write.modified)
@@ -106,6 +150,8 @@ static kh_status submit(kh_client *client, struct write write, const kh_options 
         return refuse(client, "invalid", "the fence must be from kh_lock");
     if (write.size && *write.size > MAX_VALUE)
         return refuse(client, "too_large", "the value has over 2 MiB");
+    if (judge_steps(client, write) != KH_OK)
+        return KH_REFUSED;
 
     cJSON *request = request_of(client, write, options), *reply;
     kh_status status = khi_ask(client, write.name, request, options->sequence ? NUMBERED_WRITE : PLAIN_WRITE, &reply);
@@ -134,6 +180,13 @@ kh_status kh_compare_and_set(kh_client *client, const char *key, uint64_t modifi
                              const kh_options *options, kh_result *result) {
     struct write write = {"compare-and-set", key, .value = value, .size = &size, .modified = &modified};
     return submit(client, write, options, result);
+}
+
+kh_status kh_put_many(kh_client *client, const kh_step *steps, size_t count, const kh_options *options,
+                      kh_result *result) {
+    static const kh_step none;
+    return submit(client, (struct write){"put-many", .steps = steps ? steps : &none, .count = steps ? count : 0},
+                  options, result);
 }
 
 kh_status kh_delete(kh_client *client, const char *key, const kh_options *options, kh_result *result) {

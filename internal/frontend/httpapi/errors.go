@@ -72,6 +72,8 @@ func verdictOf(err pb.Error) (status int, code, field string) {
 	switch err {
 	case pb.Error_ERROR_LEASE_TTL_TOO_LARGE:
 		return http.StatusBadRequest, "invalid", "ttl"
+	case pb.Error_ERROR_DUPLICATE_KEY:
+		return http.StatusBadRequest, "invalid", "put"
 	case pb.Error_ERROR_DENIED:
 		return http.StatusForbidden, "denied", ""
 	case pb.Error_ERROR_PRODUCER_TAKEN:

@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
 
 const (
@@ -33,7 +35,7 @@ type field struct {
 	name  string
 	value jsontext.Value
 	known bool
-	inner *fields
+	inner []*fields
 }
 
 // fieldsOf splits a body, which may be empty.
@@ -91,14 +93,21 @@ func (f *fields) complain(name, format string, arguments ...any) {
 	}
 }
 
+func (f *fields) complainOfSize(name, format string, limit int) {
+	if f.complaint == nil {
+		f.complain(name, format, limit)
+		f.complaint.status, f.complaint.code = http.StatusRequestEntityTooLarge, "too_large"
+	}
+}
+
 // objection returns what is wrong with the fields. An unknown one comes first, since it may be a missing one misspelt.
 func (f *fields) objection() error {
 	for _, field := range f.list {
 		if !field.known {
 			return invalid(f.path+field.name, "is not a field of this call")
 		}
-		if field.inner != nil {
-			if err := field.inner.objection(); err != nil {
+		for _, inner := range field.inner {
+			if err := inner.objection(); err != nil {
 				return err
 			}
 		}
@@ -157,9 +166,8 @@ func (f *fields) bytes(name string, least, most int) []byte {
 		f.complain(name, "must be in standard base64, with padding")
 	case len(data) < least:
 		f.complain(name, "is empty")
-	case len(data) > most && f.complaint == nil:
-		f.complain(name, "has over %d bytes", most)
-		f.complaint.status, f.complaint.code = http.StatusRequestEntityTooLarge, "too_large"
+	case len(data) > most:
+		f.complainOfSize(name, "has over %d bytes", most)
 	}
 	return data
 }
@@ -209,8 +217,37 @@ func (f *fields) object(name string) *fields {
 	if found == nil {
 		return nil
 	}
-	found.inner = &fields{path: name + "."}
-	found.inner.split(found.value)
+	found.inner = []*fields{{path: name + "."}}
+	found.inner[0].split(found.value)
+	return found.inner[0]
+}
+
+// objects returns those of an array, which may be missing. It reads no more than it allows.
+func (f *fields) objects(name string, most int) []*fields {
+	if !f.has(name) {
+		return nil
+	}
+	found := f.require(name, "[", "an array of objects")
+	if found == nil {
+		return nil
+	}
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(found.value), jsontext.AllowDuplicateNames(true))
+	_, err := decoder.ReadToken()
+	for found.inner = nil; err == nil && f.complaint == nil && decoder.PeekKind() != ']'; {
+		var value jsontext.Value
+		if value, err = decoder.ReadValue(); err != nil || value.Kind() != '{' {
+			f.complain(name, "must be an array of objects")
+		} else if len(found.inner) == most {
+			f.complainOfSize(name, "makes over %d keys", pb.MaxLongTxnOps)
+		} else {
+			item, end := &fields{path: fmt.Sprintf("%s[%d].", name, len(found.inner))}, int(decoder.InputOffset())
+			item.split(found.value[end-len(value) : end])
+			found.inner = append(found.inner, item)
+		}
+	}
+	if f.complaint != nil {
+		found.inner = nil
+	}
 	return found.inner
 }
 

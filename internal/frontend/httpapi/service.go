@@ -72,6 +72,8 @@ func methodOf(name string) (method, urgency) {
 		return add, ordinary
 	case "compare-and-set":
 		return compareAndSet, ordinary
+	case "put-many":
+		return putMany, ordinary
 	case "watch":
 		return watchKeys, ordinary
 	case "lease/grant":

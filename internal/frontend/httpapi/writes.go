@@ -39,6 +39,9 @@ func (c *call) write(translate func(*fields) *pb.Op, show func(object, outcome) 
 		if request == nil {
 			request = alone(op)
 		}
+		if txn := request.GetTxn(); txn != nil {
+			txn.Lengthen()
+		}
 		if f.hasBytes("producer") || f.has("sequence") {
 			request.Producer = &pb.Producer{Name: f.producer(), Sequence: f.unsigned("sequence", 1), Fenced: f.has("fence")}
 			if f.has("follows") {

@@ -48,6 +48,7 @@ const (
 	requestMirror         = 52
 
 	txnSuccess, txnFailure = 2, 3
+	txnLong, txnTerse      = 4, 5
 	opRange, opTxn         = 1, 4
 )
 
@@ -87,7 +88,7 @@ type skim struct {
 }
 
 func (s *skim) request(message []byte) {
-	s.fields(message, func(number protowire.Number, value []byte) {
+	s.fields(message, false, func(number protowire.Number, value []byte) {
 		switch number {
 		case requestSession, requestProducer, requestForReserve:
 			return
@@ -116,14 +117,14 @@ func (s *skim) txn(message []byte, depth int) {
 		s.code = pb.Error_ERROR_TOO_MANY_OPS
 		return
 	}
-	s.fields(message, func(number protowire.Number, op []byte) {
+	s.fields(message, true, func(number protowire.Number, op []byte) {
 		if s.parts++; s.parts > maxTxnParts {
 			s.code = pb.Error_ERROR_TOO_MANY_OPS
 		}
 		if number != txnSuccess && number != txnFailure {
 			return
 		}
-		s.fields(op, func(number protowire.Number, value []byte) {
+		s.fields(op, false, func(number protowire.Number, value []byte) {
 			if number == opTxn {
 				s.txn(value, depth+1)
 			} else if number != opRange {
@@ -133,11 +134,15 @@ func (s *skim) txn(message []byte, depth int) {
 	})
 }
 
-// fields visits a message whose fields are all messages, as these three are.
+// fields visits a message whose fields are all messages, as these three are, but for a transaction's flags.
 // Anything else is rejected, so that no decoder can read it in another way.
-func (s *skim) fields(message []byte, visit func(protowire.Number, []byte)) {
+func (s *skim) fields(message []byte, isTxn bool, visit func(protowire.Number, []byte)) {
 	for len(message) > 0 && s.code == pb.Error_ERROR_NONE {
 		number, kind, tagSize := protowire.ConsumeTag(message)
+		if isTxn && (number == txnLong || number == txnTerse) && kind == protowire.VarintType && tagSize < len(message) && message[tagSize] <= 1 {
+			message = message[tagSize+1:]
+			continue
+		}
 		if tagSize < 0 || kind != protowire.BytesType {
 			s.code = pb.Error_ERROR_MALFORMED
 			return

@@ -7,7 +7,7 @@ const (
 	// MaxRequestBytes is the size of the largest write.
 	MaxRequestBytes = 3 << 19
 	// MaxTxnOps is the length of the longest list in a transaction.
-	MaxTxnOps = 128
+	MaxTxnOps = pb.MaxTxnOps
 	// MinTTL and MaxTTL are the shortest and the longest lease, in seconds.
 	MinTTL, MaxTTL = 2, 9_000_000_000
 )

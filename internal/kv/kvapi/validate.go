@@ -113,7 +113,7 @@ const MaxNestedOps = 4096
 
 func validateTxn(r *pb.TxnRequest) pb.Error {
 	total := 0
-	if code := validateOps(r, MaxTxnOps, &total); code != valid {
+	if code := validateOps(r, r.GetLong(), MaxTxnOps, &total); code != valid {
 		return code
 	}
 	if total > MaxNestedOps {
@@ -130,9 +130,13 @@ func validateTxn(r *pb.TxnRequest) pb.Error {
 	return valid
 }
 
-// validateOps allows a nested transaction what its parent's longest list left over.
-func validateOps(r *pb.TxnRequest, allowed int, total *int) pb.Error {
-	allowed -= max(len(r.GetCompare()), len(r.GetSuccess()), len(r.GetFailure()))
+// validateOps allows a nested transaction what its parent's longest list left over. In a long one, that bounds only the depth.
+func validateOps(r *pb.TxnRequest, long bool, allowed int, total *int) pb.Error {
+	longest := max(len(r.GetCompare()), len(r.GetSuccess()), len(r.GetFailure()))
+	if long && longest <= pb.MaxLongTxnOps {
+		longest = min(longest, 1)
+	}
+	allowed -= longest
 	*total += len(r.GetSuccess()) + len(r.GetFailure())
 	code := unless(allowed >= 0, pb.Error_ERROR_TOO_MANY_OPS)
 	for _, c := range r.GetCompare() {
@@ -152,7 +156,7 @@ func validateOps(r *pb.TxnRequest, allowed int, total *int) pb.Error {
 			case *pb.Op_Add:
 				code = validateWrittenKey(op.Add.GetKey())
 			case *pb.Op_Txn:
-				code = validateOps(op.Txn, allowed, total)
+				code = validateOps(op.Txn, long, allowed, total)
 			}
 		}
 	}

@@ -2,7 +2,7 @@
 
 import math
 import os
-from collections.abc import Callable, Generator, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 from ._epochs import Announcer, EpochChange
@@ -113,7 +113,7 @@ class Client:
         fence: Lock | None = None,
     ) -> Result:
         """Write a key, which ends with the lease if one is given."""
-        return self._write("put", key, _content(value, lease), sequence, fence)
+        return self._write("put", bytes_field("key", key) | _content(value, lease), sequence, fence)
 
     def compare_and_set(
         self,
@@ -126,16 +126,39 @@ class Client:
         fence: Lock | None = None,
     ) -> Result:
         """Write a key if its `Entry.modified` is still this; 0 means that it must not exist. See `Result.succeeded`."""
-        fields = {"modified": str(modified)} | _content(value, lease)
-        return self._write("compare-and-set", key, fields, sequence, fence)
+        fields = bytes_field("key", key) | {"modified": str(modified)} | _content(value, lease)
+        return self._write("compare-and-set", fields, sequence, fence)
+
+    def put_many(
+        self,
+        values: Mapping[str, str | bytes],
+        *,
+        delete: Iterable[str] = (),
+        if_modified: Mapping[str, int] | None = None,
+        lease: Lease | None = None,
+        sequence: int | None = None,
+        fence: Lock | None = None,
+    ) -> Result:
+        """Write some keys and delete others, up to 1,000 in all, at one index. A watch gets them as one change.
+
+        Nothing changes unless each key of `if_modified` still has that `Entry.modified`. See `Result.succeeded`.
+        """
+        if isinstance(delete, str | bytes):
+            raise TypeError("delete must be a list of keys")
+        fields = _lease_field(lease) | {
+            "put": [bytes_field("key", key) | bytes_field("value", value) for key, value in values.items()],
+            "delete": [bytes_field("key", key) for key in delete],
+            "if": [bytes_field("key", key) | {"modified": str(index)} for key, index in (if_modified or {}).items()],
+        }
+        return self._write("put-many", fields, sequence, fence)
 
     def delete(self, key: str, *, sequence: int | None = None, fence: Lock | None = None) -> Result:
         """Delete a key."""
-        return self._write("delete", key, {}, sequence, fence)
+        return self._write("delete", bytes_field("key", key), sequence, fence)
 
     def add(self, key: str, delta: int, *, sequence: int | None = None, fence: Lock | None = None) -> Result:
         """Add to a key that holds a decimal number of 64 bits, or is missing. See `Result.counter`."""
-        return self._write("add", key, {"delta": str(delta)}, sequence, fence)
+        return self._write("add", bytes_field("key", key) | {"delta": str(delta)}, sequence, fence)
 
     def last_sequence(self) -> int:
         """Return the producer's latest sequence that has applied, or 0. A write with the next may be on its way.
@@ -199,8 +222,7 @@ class Client:
             raise ValueError("a sequence needs a Client with a producer")
         return bytes_field("producer", self._producer)
 
-    def _write(self, name: str, key: str, fields: Json, sequence: int | None, fence: Lock | None) -> Result:
-        fields = bytes_field("key", key) | fields
+    def _write(self, name: str, fields: Json, sequence: int | None, fence: Lock | None) -> Result:
         if sequence is not None:
             follows = max(self._known_sequence, min(self._written_sequence, sequence - 1))
             fields |= self._producer_field() | {"sequence": str(sequence), "follows": str(follows)}
@@ -225,4 +247,8 @@ class Client:
 
 
 def _content(value: str | bytes, lease: Lease | None) -> Json:
-    return bytes_field("value", value) | ({"lease": str(lease.id)} if lease else {})
+    return bytes_field("value", value) | _lease_field(lease)
+
+
+def _lease_field(lease: Lease | None) -> Json:
+    return {"lease": str(lease.id)} if lease else {}

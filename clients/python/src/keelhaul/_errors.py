@@ -21,7 +21,7 @@ class Refused(Error):
 
 
 class Unavailable(Error):
-    """No answer came in time. If the call was a put, delete, add or compare-and-set, it never applies."""
+    """No answer came in time. If the call was a write to keys, it never applies."""
 
 
 class UnknownOutcome(Error):

@@ -35,7 +35,7 @@ class Result:
     duplicate: bool
     """Whether its sequence had applied before. The other fields are then those of the first answer."""
     succeeded: bool
-    """False if a compare-and-set found the key changed, or a delete found no key."""
+    """False if a compare-and-set or a `put_many` found a key changed, or a delete found no key."""
     counter: int
     """The sum, after an add."""
 

@@ -71,10 +71,30 @@ static void on_value(void *out, const kh_entry *entry) {
     fputs("\n", out);
 }
 
+static kh_status put_many(char *text, const kh_options *options, kh_result *result) {
+    kh_step *steps = calloc(strlen(text) + 1, sizeof *steps);
+    size_t count = 0;
+    for (char *key = strtok(text, ","); key; key = strtok(NULL, ",")) {
+        char *mark = key + strcspn(key, "=@");
+        if (*mark == '=')
+            steps[count++] = (kh_step){.key = key, .value = mark + 1, .size = unescape(mark + 1)};
+        else if (*mark == '@')
+            steps[count++] = (kh_step){.key = key, .action = KH_IF_MODIFIED, .modified = strtoull(mark + 1, NULL, 10)};
+        else
+            steps[count++] = (kh_step){.key = key, .action = KH_DELETE};
+        *mark = '\0';
+    }
+    kh_status status = kh_put_many(kh, steps, count, options, result);
+    free(steps);
+    return status;
+}
+
 static kh_status run_write(FILE *out, char **word) {
-    const char *option = word[is(word[0], "delete") ? 2 : is(word[0], "swap") ? 4 : 3];
-    kh_options options = {option ? strtoull(option, NULL, 10) : 0, is(option, "leased") ? held : NULL,
-                          is(option, "fenced") ? held : NULL};
+    char **option = &word[is(word[0], "delete") || is(word[0], "many") ? 2 : is(word[0], "swap") ? 4 : 3];
+    const char *number = option[is(*option, "fenced")];
+    kh_options options = {.sequence = number ? strtoull(number, NULL, 10) : 0,
+                          .lease = is(*option, "leased") ? held : NULL,
+                          .fence = is(*option, "fenced") ? held : NULL};
     kh_result result;
     kh_status status;
     if (is(word[0], "put"))
@@ -82,6 +102,8 @@ static kh_status run_write(FILE *out, char **word) {
     else if (is(word[0], "swap"))
         status =
             kh_compare_and_set(kh, word[1], strtoull(word[3], NULL, 10), word[2], unescape(word[2]), &options, &result);
+    else if (is(word[0], "many"))
+        status = put_many(word[1], &options, &result);
     else if (is(word[0], "delete"))
         status = kh_delete(kh, word[1], &options, &result);
     else
@@ -160,10 +182,10 @@ static kh_status run(FILE *out, char **word) {
 }
 
 static void answer(char *line) {
-    char *word[5], *text;
+    char *word[6], *text;
     size_t size;
     line[strcspn(line, "\n")] = '\0';
-    for (size_t i = 0; i < 5; i++)
+    for (size_t i = 0; i < 6; i++)
         word[i] = strsep(&line, " ");
     FILE *out = open_memstream(&text, &size);
     kh_status status = run(out, word);

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/client"
 )
 
@@ -35,11 +36,10 @@ type holding interface {
 }
 
 var (
-	ctx       = context.Background()
-	errFenced = errors.New("fenced")
-	refusals  = map[string]error{
+	ctx      = context.Background()
+	refusals = map[string]error{
 		"certificate": client.ErrCertificate, "other_group": client.ErrOtherGroup,
-		"denied": client.ErrDenied, "fenced": errFenced, "lease_ended": client.ErrLeaseNotFound, "locked": client.ErrLocked,
+		"denied": client.ErrDenied, "fenced": client.ErrFenced, "lease_ended": client.ErrLeaseNotFound, "locked": client.ErrLocked,
 		"not_a_number": client.ErrNotANumber, "overflow": client.ErrOverflow, "too_large": client.ErrTooLarge,
 		"sequence_lost": client.ErrSequenceLost, "sequence_passed": client.ErrSequencePassed, "sequence_reused": client.ErrSequenceReused, "revoked": client.ErrRevoked,
 	}
@@ -78,6 +78,11 @@ func outcome(answer any, err error) any {
 			return "refused " + code
 		}
 	}
+	if errors.Is(err, client.ErrTooManyOps) {
+		return "refused too_large"
+	} else if errors.Is(err, pb.Error_ERROR_DUPLICATE_KEY) {
+		return "refused invalid"
+	}
 	return choose(errors.Is(err, client.ErrUnavailable), "unavailable", err.Error())
 }
 
@@ -100,6 +105,8 @@ func (d *driver) run(word []string) (answer any, err error) {
 		return d.write(client.Delete(word[1]), word, word[2:])
 	case "add":
 		return d.write(client.Add(word[1], number(word[2])), word, word[3:])
+	case "many":
+		return d.write(many(word[1]), word, word[2:])
 	case "sequence":
 		read, err := d.kh.Do(ctx, client.InspectProducer(os.Args[1]))
 		return append(read.Producers, client.Producer{})[0].Sequence, err
@@ -136,23 +143,35 @@ func (d *driver) run(word []string) (answer any, err error) {
 }
 
 func (d *driver) write(op client.Op, word, options []string) (string, error) {
-	option := strings.Join(options, "")
-	switch option {
-	case "":
-	case "leased":
-		op = op.WithLease(d.lease.ID())
-	case "fenced":
-		op = client.If(d.lock.Held()).Then(op)
-	default:
-		op = op.Once(os.Args[1], uint64(number(option)))
+	for _, option := range options {
+		switch option {
+		case "leased":
+			op = op.WithLease(d.lease.ID())
+		case "fenced":
+			op = op.Fenced(d.lock.Held())
+		default:
+			op = op.Once(os.Args[1], uint64(number(option)))
+		}
 	}
 	result, err := d.kh.Do(ctx, op)
-	if err == nil && option == "fenced" && !result.Succeeded {
-		err = errFenced
-	}
 	d.key, d.written = word[1], result.Stamp
 	answer := choose(word[0] == "put" || result.Succeeded || result.Count > 0, "ok", "no")
 	return choose(word[0] == "add", fmt.Sprint(result.Counter), answer) + choose(result.Duplicate, " duplicate", ""), err
+}
+
+func many(steps string) client.Op {
+	values, deletions, conditions := map[string][]byte{}, []string(nil), []client.Condition(nil)
+	for step := range strings.SplitSeq(steps, ",") {
+		if key, value, ok := strings.Cut(step, "="); ok {
+			values[key] = unescape(value)
+		} else if key, index, ok := strings.Cut(step, "@"); ok {
+			conditions = append(conditions, client.Modified(client.Key(key), client.Equal, uint64(number(index))))
+		} else {
+			deletions = append(deletions, step)
+		}
+	}
+	op := client.PutMany(values, deletions...)
+	return choose(conditions == nil, op, client.If(conditions...).Then(op))
 }
 
 func (d *driver) hold(held holding, release func(context.Context) error) {

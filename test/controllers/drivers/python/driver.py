@@ -48,13 +48,24 @@ class Driver:
         match option:
             case ["leased"]:
                 result = method(key, *arguments, lease=self.held)
-            case ["fenced"]:
-                result = method(key, *arguments, fence=self.held)
+            case ["fenced", *number]:
+                result = method(key, *arguments, fence=self.held, sequence=int(number[0]) if number else None)
             case _:
                 result = method(key, *arguments, sequence=int(option[0]) if option else None)
         self.written = key, result.stamp
         answer = result.counter if method == self.kh.add else "ok" if result.succeeded else "no"
         return f"{answer} duplicate" if result.duplicate else answer
+
+    def put_many(self, steps, **options):
+        values, deletions, conditions = {}, [], {}
+        for step in filter(None, steps.split(",")):
+            if "=" in step:
+                values[step.partition("=")[0]] = unquote_to_bytes(step.partition("=")[2])
+            elif "@" in step:
+                conditions[step.partition("@")[0]] = int(step.partition("@")[2])
+            else:
+                deletions.append(step)
+        return self.kh.put_many(values, delete=deletions, if_modified=conditions, **options)
 
     def run(self, words):
         kh = self.kh
@@ -73,6 +84,8 @@ class Driver:
                 return self.write(kh.delete, key, option=option)
             case ["add", key, delta, *option]:
                 return self.write(kh.add, key, int(delta), option=option)
+            case ["many", steps, *option]:
+                return self.write(self.put_many, steps, option=option)
             case ["sequence"]:
                 return kh.last_sequence()
             case ["stamp"]:
