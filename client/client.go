@@ -21,7 +21,12 @@ type Config struct {
 	// Endpoints are the replicas' client addresses, as host:port or as URLs.
 	// List them all: the client fails over among these. Once the group's members
 	// have changed, it also learns their addresses from the replica that answers.
+	// From a gateway it learns the other gateways.
 	Endpoints []string
+
+	// MembersFile is where the addresses that the client has learned outlive the program, with the id of
+	// their group. The file counts only with the same Endpoints and Group. Its failures go to [log/slog].
+	MembersFile string
 
 	// Group is the group's id in hexadecimal, as `keelhaul init` prints it. The
 	// client then uses no other. Without it, the client belongs to the group that
@@ -73,6 +78,9 @@ type Client struct {
 	// Whoever has sent to counting takes the census.
 	counting chan struct{}
 
+	// saving is held while the file of members is written.
+	saving sync.Mutex
+
 	sequences    sequences
 	watchedLocks atomic.Int32
 
@@ -90,6 +98,7 @@ type Client struct {
 	replicas replicas
 	hedge    hedge
 	witness  witness
+	roster   roster
 	// owedAnswers is what it has yet to earn of the retries that it made in an overload.
 	owedAnswers int
 }
@@ -122,6 +131,7 @@ func New(config Config) (*Client, error) {
 	c.tlsSessions = tls.NewLRUClientSessionCache(keptSessions)
 	c.shortcuts, c.witness.group = shortcuts{c}, group
 	c.hedge.minDelay, c.hedge.waits.doubt = config.HedgeAfter, firstPatience
+	c.loadMembers()
 	c.life, c.end = context.WithCancel(context.Background())
 	return c, nil
 }

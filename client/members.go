@@ -8,20 +8,21 @@ import (
 
 // follow takes the voters that a replica has named, as one does once its group's members have changed.
 // Endpoints that were learned in this way go when they are no longer named. Those of the Config stay.
-func (r *replicas) follow(voters []*pb.Member) {
+func (r *replicas) follow(voters []*pb.Member) []string {
 	addresses := r.add(voters)
 	r.order = slices.DeleteFunc(r.order, func(one *replica) bool {
 		inUse := one.connection != nil || one == r.order[0] || one == r.homing.favourite
 		return addresses != nil && one.learned && !inUse && !slices.Contains(addresses, one.address)
 	})
+	return addresses
 }
 
 // hearOf takes the voters that a watch has brought. It forgets none, since that replica may be out of date.
-func (c *Client) hearOf(voters []*pb.Member) {
+func (c *Client) hearOf(voters []*pb.Member, from *replica) {
 	if len(voters) > 0 && !c.config.OnlyEndpoints {
 		c.mutex.Lock()
 		defer c.unlock()
-		c.replicas.add(voters)
+		c.noteMembers(c.replicas.add(voters), from)
 	}
 }
 
@@ -31,6 +32,10 @@ func (r *replicas) add(voters []*pb.Member) []string {
 	for _, voter := range voters {
 		urls = append(urls, voter.GetClientUrl())
 	}
+	return r.addURLs(urls)
+}
+
+func (r *replicas) addURLs(urls []string) []string {
 	addresses, _, err := parseEndpoints(urls)
 	if err != nil {
 		return nil

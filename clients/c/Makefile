@@ -1,6 +1,6 @@
 # make [install] [PREFIX=/usr/local] [DESTDIR=] [BUILD=build] [CC=cc] [PKG_CONFIG=pkg-config]
 VERSION := 0.1.0
-SONAME := libkeelhaul.so.1
+SONAME := libkeelhaul.so.2
 REQUIRES := libcurl >= 7.87, libcjson, libcrypto, zlib
 
 PREFIX ?= /usr/local

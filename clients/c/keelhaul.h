@@ -58,7 +58,8 @@ bool kh_may_have_lost(const kh_epoch_change *change, const char *key, kh_stamp w
 /* Any field may be left zero. */
 typedef struct {
     /* Every replica's host:port, with commas. Without them, $KEELHAUL_ENDPOINTS, $KEELHAUL_CACERT, $KEELHAUL_CERT and
-     * $KEELHAUL_KEY fill in the first four fields, and $KEELHAUL_GROUP the last. */
+     * $KEELHAUL_KEY fill in the first four fields, and $KEELHAUL_GROUP and $KEELHAUL_MEMBERS_FILE theirs.
+     * The client learns the addresses of new members, or from a gateway the others. */
     const char *endpoints;
     /* PEM files: the certificate of the group's authority, the client's, and its key. With none, it is plain text. */
     const char *ca, *cert, *key;
@@ -72,6 +73,12 @@ typedef struct {
     /* The group's id, as `keelhaul init` prints it. The client then uses no other. Without it, the client belongs to
      * the group that most endpoints are of, among those that TLS trusts. */
     const char *group;
+    /* Where the addresses that it has learnt outlive the program, with the id of their group. The file counts only with
+     * the same endpoints and group. Its failures go to stderr. */
+    const char *members_file;
+    /* Learn no addresses, which spares a client behind a proxy its attempts at them. It is off so that a client
+     * outlives its first replicas. See journal/clients/clients-follow-their-group.md. */
+    bool only_endpoints;
 } kh_config;
 
 /* Makes a client, which connects when it is first used. On failure it returns NULL, and says why in `error`. */

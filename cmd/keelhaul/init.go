@@ -27,6 +27,7 @@ DIR/keys/rN/, a data directory DIR/rN/ and a mark DIR/rN.mark. Move those four t
 its machine; a replacement machine gets the first two only.
 
 With P = base-port + 10*(N-1), it serves clients on P, peers on P+1 and HTTP on P+2.
+With --port P, all have the same three, so that one DNS name can list them.
 
 No replica needs DIR/authority/. Keep it safe: "keelhaul cert" signs with its key.
 
@@ -55,6 +56,8 @@ that group's clients move to it if they can reach it. See docs/RECOVERY.md.`,
 	}
 	addPlanFlags(command, &plan, "")
 	command.Flags().StringSliceVar(&plan.Hosts, "hosts", nil, "each replica's host, in order (default: all on 127.0.0.1)")
+	command.Flags().IntVar(&plan.Port, "port", 0, "give every replica this client port, and later members too; each needs its own host")
+	command.MarkFlagsMutuallyExclusive("port", "base-port")
 	command.Flags().StringVar(&plan.Region, "name", "", "the name that the group is shown by (default: that of DIR)")
 	command.Flags().StringVar(&plan.Authority, "authority", "", "keep the authority of the group in this directory, so that its clients' certificates stay good")
 	command.Flags().StringVar(&reserveFor, "reserve-for", "", "make a successor for the group in this directory, which serves nobody until a restore has filled it")

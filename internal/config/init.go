@@ -18,10 +18,12 @@ import (
 
 // Plan describes a group to be made.
 type Plan struct {
-	Dir                            string
-	Replicas                       int
-	Hosts                          []string // one for each replica, or one for all; none means loopback
-	BasePort                       int
+	Dir      string
+	Replicas int
+	Hosts    []string // one for each replica, or one for all; none means loopback
+	BasePort int
+	// Port, if set, is every seat's client port, in place of those that follow from BasePort.
+	Port                           int
 	InsecureClients, SecureClients bool
 	// Authority is the directory of a group whose authority this one keeps, and so its clients' certificates. Empty means a new one.
 	Authority string
@@ -96,16 +98,23 @@ func (p Plan) layOut() (replicas []Replica, err error) {
 	if len(hosts) != 1 && len(hosts) != p.Replicas {
 		return nil, fmt.Errorf("%d hosts for %d replicas: give one for each, or one for all", len(hosts), p.Replicas)
 	}
+	if p.Port != 0 && len(slices.Compact(slices.Sorted(slices.Values(hosts)))) < p.Replicas {
+		return nil, errors.New("replicas with the same ports need a host each")
+	}
 	replicas = make([]Replica, p.Replicas)
 	for seat := p.Replicas - 1; seat >= 0 && err == nil; seat-- { // the last has the highest ports
-		replicas[seat], err = place(seat, hosts[seat%len(hosts)], p.BasePort)
+		base := p.BasePort
+		if p.Port != 0 {
+			base = p.Port - 10*seat
+		}
+		replicas[seat], err = place(seat, hosts[seat%len(hosts)], base)
 	}
 	return replicas, err
 }
 
 // place returns a seat's addresses on a host.
 func place(seat int, host string, basePort int) (Replica, error) {
-	if highest := 65535 - 10*seat - 2; basePort < 1 || basePort > highest {
+	if highest := 65535 - 10*seat - 2; basePort+10*seat < 1 || basePort > highest {
 		return Replica{}, fmt.Errorf("the base port must be from 1 to %d", highest)
 	}
 	if ip := net.ParseIP(host); ip.IsUnspecified() || ip == nil && !hostName.MatchString(host) {

@@ -100,6 +100,15 @@ func (a *Authority) Newcomer(seat int, host string, basePort int) (member manife
 		return member, fmt.Errorf("say with --host where %s will run", nameOf(seat))
 	}
 	usualHost, usualPort := placeOf(model.Seat, model.own().Addresses)
+	if ports := map[int]bool{}; len(replicas) > 1 {
+		for _, other := range replicas {
+			_, port := placeOf(0, other.Addresses)
+			ports[port] = true
+		}
+		if len(ports) == 1 { // as after init --port
+			usualPort += 10 * (model.Seat - seat)
+		}
+	}
 	own, err := place(seat, cmp.Or(host, usualHost), cmp.Or(basePort, usualPort))
 	if err != nil {
 		return member, err

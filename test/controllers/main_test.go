@@ -78,7 +78,7 @@ func (g *group) environment(name string, endpoints []string) []string {
 	if g.secure {
 		authority, certificate, key = g.credentials(name)
 	}
-	return append(os.Environ(), "KEELHAUL_ENDPOINTS="+strings.Join(endpoints, ","), "KEELHAUL_GROUP=",
+	return append(os.Environ(), "KEELHAUL_ENDPOINTS="+strings.Join(endpoints, ","), "KEELHAUL_GROUP=", "KEELHAUL_MEMBERS_FILE=",
 		"KEELHAUL_CACERT="+authority, "KEELHAUL_CERT="+certificate, "KEELHAUL_KEY="+key)
 }
 

@@ -232,16 +232,18 @@ static bool add_header(struct attempt *attempt, const char *line) {
 static bool send_body(struct call *call, const char *body) {
     kh_client *client = call->client;
     struct attempt *attempt = &call->attempt;
-    char url[512], sum[DIGEST_TEXT_SIZE], sum_line[2 * DIGEST_TEXT_SIZE];
+    char url[512], sum[DIGEST_TEXT_SIZE], sum_line[2 * DIGEST_TEXT_SIZE], known[32];
     snprintf(url, sizeof url, "%s/keelhaul/v1/%s", client->urls[attempt->endpoint], call->name);
     digest(body, strlen(body), sum, attempt->tie);
     snprintf(sum_line, sizeof sum_line, "Content-Digest: %s", sum);
+    snprintf(known, sizeof known, "Members-Known: %x", client->roster.checksum);
     attempt->length = (int64_t)strlen(body);
     attempt->transfer = curl_easy_init();
 
 #define SET(option, value) (curl_easy_setopt(attempt->transfer, CURLOPT_##option, value) == CURLE_OK)
     bool ok = attempt->transfer && add_header(attempt, sum_line) && add_header(attempt, "Expect:");
     ok = ok && add_header(attempt, client->group) && add_header(attempt, client->seal);
+    ok = ok && add_header(attempt, client->roster.learns ? known : NULL);
     ok = ok && SET(URL, url) && SET(HTTPHEADER, attempt->headers) && SET(COPYPOSTFIELDS, body);
     ok = ok && SET(HTTP_VERSION, (long)CURL_HTTP_VERSION_1_1) && SET(PROXY, "") && SET(NOSIGNAL, 1L);
     /* A resumed session would keep a certificate that has been renewed. */
@@ -332,6 +334,7 @@ static void take_reply(struct call *call) {
     bool telling = asked_wait(call) == 0 && call->attempt.length / SLOWEST_LINK < PATIENCE_MS;
     khi_answered(call, telling ? call->attempt.answered - call->attempt.asked : -1);
     khi_observe(client, khi_stamp(reply), header(&call->attempt, "Keelhaul-Seal"));
+    khi_heard_from(call, reply);
     if (khi_field(reply, "error")) {
         khi_give_up(call, khi_text(reply, "error"), message);
         return;

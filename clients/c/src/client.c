@@ -118,9 +118,15 @@ static bool configure(kh_client *client, const kh_config *config, char *error) {
     bool given = config->endpoints != NULL;
     client->timeout = config->timeout_ms > 0 ? config->timeout_ms : DEFAULT_TIMEOUT_MS;
     client->last_wait = KH_FOREVER;
-    return khi_take_files(client, config, error) &&
-           khi_take_endpoints(client, given ? config->endpoints : getenv("KEELHAUL_ENDPOINTS"), error) &&
-           khi_take_group(client, given || config->group ? config->group : getenv("KEELHAUL_GROUP"), error) &&
+    if (!khi_take_files(client, config, error) ||
+        !khi_take_endpoints(client, given ? config->endpoints : getenv("KEELHAUL_ENDPOINTS"), error) ||
+        !khi_take_group(client, given || config->group ? config->group : getenv("KEELHAUL_GROUP"), error))
+        return false;
+    /* Controllers that boot together must not all choose one replica. */
+    RAND_bytes((unsigned char *)&client->seed, sizeof client->seed);
+    client->home = client->seed % client->endpoints;
+    const char *file = given || config->members_file ? config->members_file : getenv("KEELHAUL_MEMBERS_FILE");
+    return khi_open_roster(client, file, !config->only_endpoints) &&
            (!config->producer || (client->producer = strdup(config->producer))) &&
            (!config->on_epoch || khi_announce_epochs(client, config)) && khi_open_transfers(client);
 }
@@ -136,9 +142,6 @@ kh_client *kh_open(const kh_config *config, char error[KH_ERROR_SIZE]) {
         kh_close(client);
         return NULL;
     }
-    /* Controllers that boot together must not all choose one replica. */
-    RAND_bytes((unsigned char *)&client->seed, sizeof client->seed);
-    client->home = client->seed % client->endpoints;
     *error = '\0';
     return client;
 }
@@ -153,10 +156,9 @@ void kh_close(kh_client *client) {
     khi_end_census(client);
     curl_multi_cleanup(client->transfers);
     curl_global_cleanup();
-    for (size_t i = 0; i < client->endpoints; i++)
-        free(client->urls[i]);
-    void *owned[] = {client->urls,     client->ca,    client->cert, client->key,
-                     client->producer, client->group, client->seal, client->sockets};
+    khi_close_roster(client);
+    void *owned[] = {client->ca,    client->cert, client->key,    client->producer,
+                     client->group, client->seal, client->sockets};
     for (size_t i = 0; i < sizeof owned / sizeof *owned; i++)
         free(owned[i]);
     free(client);

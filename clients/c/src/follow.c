@@ -1,14 +1,11 @@
 /* The value always comes from a read, and the watch only says when to read. A watch's news may have waited in a buffer
  * for any time, whereas a read's answer was current at some moment after it was asked for. */
 #include <errno.h>
-#include <fcntl.h>
 #include <inttypes.h>
-#include <limits.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
 #include <time.h>
-#include <unistd.h>
 #include <zlib.h>
 
 #include "internal.h"
@@ -78,22 +75,9 @@ static void write_head(char head[HEAD_SIZE], const char *key, const struct sight
 
 static bool save(const kh_follower *follower) {
     const kh_entry *entry = &follower->seen.entry;
-    char head[HEAD_SIZE], draft[PATH_MAX + sizeof ".new2147483647"];
+    char head[HEAD_SIZE];
     write_head(head, follower->key, &follower->seen);
-    snprintf(draft, sizeof draft, "%s.new%d", follower->file, (int)getpid()); /* Parent and child may save at once. */
-    int descriptor = open(draft, O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600);
-    if (descriptor < 0)
-        return false;
-    errno = ENOSPC; /* which is what a short write means */
-    bool ok = write(descriptor, head, strlen(head)) == (ssize_t)strlen(head) &&
-              (!entry->value || write(descriptor, entry->value, entry->size) == (ssize_t)entry->size) &&
-              fsync(descriptor) == 0;
-    if (close(descriptor) == 0 && ok && rename(draft, follower->file) == 0)
-        return true;
-    int cause = errno;
-    unlink(draft);
-    errno = cause;
-    return false;
+    return khi_replace_file(follower->file, head, entry->value, entry->size);
 }
 
 static bool read_sighting(FILE *file, const char *key, struct sighting *seen) {

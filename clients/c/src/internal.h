@@ -4,6 +4,7 @@
  *   call.c     getting one request answered: checksums, failover and rising stamps
  *   route.c    where a call goes next, how long it waits there, and when a refusal has become the group's
  *   endpoints.c  their list, and the one group that it stands for
+ *   roster.c   the addresses that it learns, and which endpoint is next
  *   tls.c      the client's files, and what a failed handshake means
  *   process.c  what a fork leaves to the child
  *   json.c     the API's numbers and bytes
@@ -93,8 +94,21 @@ struct task {
     void (*clear)(struct task *);
 };
 
+/* Addresses are host:port, with commas. */
+struct roster {
+    char *given, *given_group, *members, *file;
+    char *saved;       /* what the file holds, or NULL */
+    int64_t save_at;   /* after a failure */
+    unsigned checksum; /* of the members' list, as the group last sent it */
+    bool learns, secure;
+    bool direct;   /* A member's own address is known to work. */
+    size_t spares; /* follow the usual endpoints in the client's urls */
+    size_t misses, last_usual, spare_turn;
+};
+
 struct kh_client {
     char **urls;
+    struct roster roster;
     size_t endpoints, home; /* Home gets every request, until it fails one. */
     size_t silences;        /* attempts that have timed out since the last answer */
     size_t owed_answers;    /* for the calls that it has repeated in an overload */
@@ -177,6 +191,17 @@ bool khi_take_group(kh_client *client, const char *group, char *error);
 bool khi_find_group(kh_client *client);
 bool khi_take_answer(struct call *probe, const char *group, const char *members);
 void khi_end_census(kh_client *client);
+
+/* roster.c */
+
+/* It must follow the taking of the endpoints and the group. */
+bool khi_open_roster(kh_client *client, const char *file, bool learns);
+void khi_close_roster(kh_client *client);
+void khi_leave_home(kh_client *client);
+/* Takes note of an answer, or a line of a watch, that has been checked. It may renumber the endpoints. */
+void khi_heard_from(struct call *call, const cJSON *reply);
+/* After a power cut, the file has its old content or the new. A failure sets errno. */
+bool khi_replace_file(const char *file, const char *head, const char *rest, size_t size);
 
 /* tls.c */
 

@@ -53,6 +53,8 @@ static bool count_refusers(struct call *call, size_t endpoint, enum failure fail
                        : failure == REVOKED     ? "revoked"
                        : failure == OTHER_GROUP ? "other_group"
                                                 : NULL;
+    if (endpoint >= call->client->endpoints) /* A spare does not stand for the group. */
+        return false;
     if (code && !call->refusers)
         call->refusers = calloc(call->client->endpoints, sizeof *call->refusers);
     if (!call->refusers || (!code && failure != DECLINED && failure != BUSY)) /* Those have let the client in. */
@@ -74,7 +76,7 @@ static bool count_refusers(struct call *call, size_t endpoint, enum failure fail
 bool khi_move_on(struct call *call, size_t endpoint, enum failure failure) {
     kh_client *client = call->client;
     if (failure != BUSY && client->home == endpoint)
-        client->home = (client->home + 1) % client->endpoints;
+        khi_leave_home(client);
     if (failure == SILENT)
         client->silences = ++call->silences;
     call->failures += failure == BUSY ? client->endpoints : 1;

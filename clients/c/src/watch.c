@@ -56,6 +56,7 @@ static bool take_line(kh_watcher *watcher, const cJSON *line) {
     if (!gather_entries(watcher, khi_field(line, change.snapshot ? "entries" : "events")))
         return false;
     khi_answered(&watcher->task.call, -1);
+    khi_heard_from(&watcher->task.call, line);
     attempt->quiet_lines += watcher->count == 0;
     if (khi_flag(line, "more"))
         return true;

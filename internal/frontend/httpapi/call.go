@@ -27,6 +27,8 @@ const (
 	digestHeader, sealHeader, groupHeader = "Content-Digest", "Keelhaul-Seal", "Keelhaul-Group"
 	// A client believes the first name of a group for good, so one that has none is also sent its digest.
 	groupDigestHeader = "Keelhaul-Group-Digest"
+	// knownHeader guards nothing, so it does not bear the name for which an earlier replica would refuse it.
+	knownHeader = "Members-Known"
 
 	// maxBodyBytes allows for the largest write in base64, or as text in which every character is escaped by a backslash.
 	maxBodyBytes = 4 << 20
@@ -52,6 +54,9 @@ type call struct {
 	// The client may have sent these.
 	digest, shown []byte
 	seen          stamp
+	// known is the checksum of the members that the client has, if it follows them.
+	known   uint32
+	follows bool
 
 	// header is that of the latest response.
 	header *pb.Header
@@ -92,7 +97,7 @@ func (s *Service) serve(w http.ResponseWriter, r *http.Request) {
 		err = stale
 	}
 	if err == nil {
-		c.reply(http.StatusOK, result)
+		c.reply(http.StatusOK, c.withNewMembers(result))
 		return
 	}
 	failed := failureOf(err, c.group.wrote)
@@ -152,11 +157,28 @@ func (c *call) readHeaders(h http.Header) error {
 	if wanted := h.Get(groupDigestHeader); wanted != "" && wanted != digestField([]byte(group))[0] {
 		return errOtherGroup
 	}
+	if text := h.Get(knownHeader); text != "" {
+		known, _ := strconv.ParseUint(text, 16, 32) // Any wrong one brings the client the list.
+		c.known, c.follows = uint32(known), true
+	}
 	// A damaged seal proves nothing, and only an answer brings the client a sound one.
 	if seal, err := base64.StdEncoding.DecodeString(h.Get(sealHeader)); err == nil {
 		c.shown = seal
 	}
 	return nil
+}
+
+// withNewMembers adds the group's voters to an answer or a line, unless the client has them.
+func (c *call) withNewMembers(rest members) members {
+	if !c.follows {
+		return rest
+	}
+	list := c.native.Voters(c.known)
+	if list == "" {
+		return rest
+	}
+	c.known = crc32.ChecksumIEEE([]byte(list))
+	return func(o object) object { return rest(o).text("members", list) }
 }
 
 func digestField(text []byte) []string {

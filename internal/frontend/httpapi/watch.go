@@ -228,7 +228,9 @@ func (f *feed) explainEnd() error {
 
 // send sends a line of about some size. An error has no stamp, since it may cut a state or a revision short.
 func (f *feed) send(kind string, size int, rest members) error {
-	f.lines++
+	if f.lines++; kind != "error" {
+		rest = f.withNewMembers(rest)
+	}
 	line := f.tab.Encode(size, func(text []byte) []byte {
 		o := object(append(text, lineStart...)).number("n", f.lines).text("type", kind)
 		if kind != "error" {

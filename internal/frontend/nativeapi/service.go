@@ -37,6 +37,7 @@ type Service struct {
 	broker  *watch.Broker
 	// group is its id in hexadecimal, and check a checksum that is as old.
 	group, check string
+	listed       atomic.Pointer[listing]
 	// refused is when a stream last had a call refused, or nil.
 	refused atomic.Pointer[time.Time]
 }
@@ -196,16 +197,6 @@ func (s *Service) unavailable(err error) error {
 		return status.Errorf(codes.Unavailable, "%v: %v", err, reason)
 	}
 	return status.Error(codes.Unavailable, err.Error())
-}
-
-// newVoters returns nil if a client has been told the voters of this manifest.
-func newVoters(b backend.Backend, told *int) []*pb.Member {
-	manifest := b.Manifest()
-	if manifest == *told {
-		return nil
-	}
-	*told = manifest
-	return slices.DeleteFunc(membersOf(b.Group()), (*pb.Member).GetStandby)
 }
 
 func membersOf(group backend.Group) (members []*pb.Member) {

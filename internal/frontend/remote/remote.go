@@ -314,5 +314,5 @@ func (b *Backend) Group() backend.Group {
 	return group
 }
 
-// Manifest implements [backend.Backend]. Those members never change.
-func (b *Backend) Manifest() int { return 0 }
+// Manifest implements [backend.Backend]. Those members never change, but clients must be told of any others.
+func (b *Backend) Manifest() int { return max(len(b.config.Gateways)-1, 0) }

@@ -37,6 +37,8 @@ class Client:
         cert: File | None = None,
         key: File | None = None,
         group: str | None = None,
+        members_file: File | None = None,
+        only_endpoints: bool = False,
         producer: str | None = None,
         timeout: float = 10,
         on_epoch: Callable[[EpochChange], object] | None = None,
@@ -45,12 +47,17 @@ class Client:
 
         Args:
             endpoints: Every replica's host:port, in a list or with commas. Without them, $KEELHAUL_ENDPOINTS,
-                $KEELHAUL_CACERT, $KEELHAUL_CERT, $KEELHAUL_KEY and $KEELHAUL_GROUP fill in the first five arguments.
+                $KEELHAUL_CACERT, $KEELHAUL_CERT, $KEELHAUL_KEY, $KEELHAUL_GROUP and $KEELHAUL_MEMBERS_FILE fill in the
+                first six arguments. The client learns the addresses of new members, or from a gateway the others.
             ca: The certificate of the group's authority. With none of the three files, connections are plain text.
             cert: The client's certificate.
             key: Its private key.
             group: The group's id, as `keelhaul init` prints it. The client then uses no other. Without it, the client
                 belongs to the group that most endpoints are of, among those that TLS trusts.
+            members_file: Where those addresses outlive the program, with the id of their group. It counts only with
+                the same endpoints and group. Its failures go to the logger "keelhaul".
+            only_endpoints: Learn no addresses, which spares a client behind a proxy its attempts at them. It is off so
+                that a client outlives its first replicas. See journal/clients/clients-follow-their-group.md.
             producer: The name under which the group remembers this controller's latest sequence.
             timeout: Seconds after which a call gives up.
             on_epoch: Called shortly after the first reply from a new epoch. It may use the client.
@@ -62,7 +69,10 @@ class Client:
             cert = cert or os.environ.get("KEELHAUL_CERT")
             key = key or os.environ.get("KEELHAUL_KEY")
             group = group or os.environ.get("KEELHAUL_GROUP")
-        self._transport = Transport(endpoints, group or "", Credentials(ca or None, cert or None, key or None), timeout)
+            members_file = members_file or os.environ.get("KEELHAUL_MEMBERS_FILE")
+        credentials = Credentials(ca or None, cert or None, key or None)
+        file = Path(members_file).absolute() if members_file else None
+        self._transport = Transport(endpoints, group or "", credentials, timeout, file, only_endpoints)
         self._producer = producer
         self._known_sequence = 0
         # A program may ask for its sequence and not go back, so this holds until a write goes back, or is refused.

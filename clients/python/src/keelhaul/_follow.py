@@ -5,7 +5,6 @@ for any time, whereas a read's answer was current at some moment after it was as
 """
 
 import math
-import os
 import threading
 import time
 import zlib
@@ -16,6 +15,7 @@ from pathlib import Path
 from ._background import Inheritable, call_back, event_like, log, now, start, wait
 from ._epochs import change_since
 from ._errors import Error, Unavailable
+from ._roster import replace_file
 from ._transport import Transport
 from ._values import Json, Stamp, bytes_field, bytes_of, stamp_of, to_bytes
 from ._watch import watch
@@ -176,15 +176,7 @@ def _checksum(key: str, record: bytes) -> bytes:
 def _save(file: Path, key: str, seen: Sighting) -> None:
     state = 0 if seen.value is None else 2 if seen.lost else 1
     record = b"%d %d %d %d\n%b" % (*seen.stamp, seen.wall_time, state, seen.value or b"")
-    draft = file.with_name(f"{file.name}.new{os.getpid()}")  # Parent and child may save at once.
-    try:
-        with os.fdopen(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as out:
-            out.write(_checksum(key, record) + record)
-            out.flush()
-            os.fsync(out.fileno())
-        draft.replace(file)
-    finally:
-        draft.unlink(missing_ok=True)
+    replace_file(file, _checksum(key, record) + record)
 
 
 def _load(file: Path, key: str) -> Sighting | None:

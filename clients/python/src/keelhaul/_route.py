@@ -68,7 +68,6 @@ class Route:
 
     def __init__(self, transport: "Transport") -> None:
         self._transport = transport
-        self._majority = len(transport.addresses) // 2 + 1
         self._failures = 0
         self._silences = transport.pace.silences
         self._refusers: set[str] = set()
@@ -77,6 +76,10 @@ class Route:
         self.cause = "timed out"
         # Set while most replicas shut the client out.
         self.refusal: Refused | None = None
+
+    @property
+    def _majority(self) -> int:
+        return len(self._transport.addresses) // 2 + 1
 
     @property
     def _rounds(self) -> int:
@@ -120,6 +123,7 @@ class Route:
             self._refusers.add(address)
         elif isinstance(trouble, Declined):  # It has let the client in.
             self._refusers.discard(address)
+        self._refusers.intersection_update(self._transport.addresses)
         if len(self._refusers) < self._majority:
             self.refusal, self._shut_out_since = None, math.inf
         elif isinstance(trouble, ShutOut):

@@ -7,7 +7,6 @@ import hashlib
 import json
 import math
 import os
-import random
 import re
 import selectors
 import socket
@@ -18,10 +17,12 @@ from collections.abc import Callable, Sequence
 from concurrent import futures
 from contextlib import suppress
 from http.client import HTTPConnection, HTTPException, HTTPResponse
+from pathlib import Path
 
 from ._background import Inheritable, event_like, mind_this_threads_end, now, start, wait
 from ._endpoints import Answer, Census, addresses_of, group_of
 from ._errors import Refused, Unavailable, UnknownOutcome
+from ._roster import Roster
 from ._route import TROUBLES, Busy, Damaged, Declined, Pace, Route, ShutOut
 from ._tls import Credentials, SecureConnection, explained
 from ._values import Json, Stamp, stamp_field, stamp_of
@@ -68,11 +69,21 @@ class Request:
 
 
 class Transport(Inheritable):
-    def __init__(self, endpoints: str | Sequence[str], group: str, credentials: Credentials, timeout: float) -> None:
+    def __init__(
+        self,
+        endpoints: str | Sequence[str],
+        group: str,
+        credentials: Credentials,
+        timeout: float,
+        members_file: Path | None,
+        only_endpoints: bool,
+    ) -> None:
         addresses = addresses_of(endpoints)
         if not addresses or not timeout > 0:
             raise ValueError("a client needs an endpoint, and a timeout above zero")
-        self.addresses = random.sample(addresses, len(addresses))
+        group = group_of(group.strip()) if group.strip() else ""
+        self._roster = Roster(addresses, group, None if only_endpoints else members_file)
+        self._learns = not only_endpoints
         self.pace = Pace()
         self.timeout = timeout
         self.closed = threading.Event()
@@ -85,12 +96,11 @@ class Transport(Inheritable):
         self._credentials = credentials if secure else None
         if secure:
             credentials.load()
-        self._home = 0
         self._idle: list[HTTPConnection] = []  # all to home
         self._used: weakref.WeakSet[socket.socket] = weakref.WeakSet()
         self._witness: dict[str, str] = {}  # headers that show a replica what the client has seen
-        if group := group.strip():
-            self._witness[GROUP] = group_of(group)
+        if self._roster.group:
+            self._witness[GROUP] = self._roster.group
         self._survive_forks()
 
     def _part_from_parent(self) -> list[Callable[[], None]]:
@@ -108,12 +118,23 @@ class Transport(Inheritable):
     @property
     def home(self) -> str:
         """The replica that gets every request, until it fails one."""
-        return self.addresses[self._home]
+        return self._roster.home
+
+    @property
+    def addresses(self) -> list[str]:
+        """The endpoints that stand for the group."""
+        return self._roster.usual
+
+    def heard_from(self, address: str, reply: Json) -> None:
+        """Take note of an answer, or a line of a watch, that has been checked."""
+        with self.news:
+            if GROUP in self._witness:
+                self._roster.answered(address, self._witness[GROUP], reply.get("members") if self._learns else None)
 
     def leave(self, address: str) -> None:
         with self.news:
             if address == self.home:
-                self._home = (self._home + 1) % len(self.addresses)
+                self._roster.move_on()
                 while self._idle:
                     self._idle.pop().close()
 
@@ -164,6 +185,7 @@ class Transport(Inheritable):
                 continue
             self._release(address, connection, sound=True)
             route.answered(None if asked_wait or len(request.body) > LARGE_REQUEST else waited)
+            self.heard_from(address, reply)
             if "error" not in reply:
                 return reply, began
             if in_doubt:
@@ -253,6 +275,8 @@ class Transport(Inheritable):
         link = connection.sock
         with self.news:
             headers = witness | {"Content-Digest": _digest_header(request.body)}
+            if self._learns:
+                headers["Members-Known"] = f"{self._roster.checksum:x}"
             request.on_old_connection = link in self._used
             self._used.add(link)
         try:

@@ -41,6 +41,7 @@ def watch(
                 if snapshot and stamp < request.seen:
                     raise Damaged("the snapshot is older than a reply that the client has seen")
                 route.answered()
+                transport.heard_from(address, line)
                 items += line.get("entries" if snapshot else "events", ())
                 if line.get("more"):
                     continue

@@ -1,0 +1,109 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"log/slog"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/google/renameio/v2/maybe"
+)
+
+// saveAgain is the pause after the file of members could not be written.
+const saveAgain = time.Minute
+
+// A roster is the latest list of members that the client has been told.
+type roster struct {
+	members []string
+	// direct is set once the client has been given or has used a member's own address. Otherwise it may be behind a proxy.
+	direct bool
+	// wanted is what the file should hold.
+	wanted string
+}
+
+// noteMembers takes addresses that are among the endpoints already.
+func (c *Client) noteMembers(members []string, from *replica) {
+	if members == nil {
+		return
+	}
+	r := &c.roster
+	named := func(address string) bool {
+		return slices.Contains(members, address) || slices.Contains(r.members, address)
+	}
+	r.direct = r.direct || named(from.address) || slices.ContainsFunc(c.config.Endpoints, named)
+	r.members = members
+	c.preferMembers(c.replicas.order[1:])
+	if text := c.membersText(c.witness.group, r.direct, strings.Join(members, ",")); c.config.MembersFile != "" && text != r.wanted && !c.closed {
+		r.wanted = text
+		c.goroutines.Go(func() { c.saveMembers(text) })
+	}
+}
+
+// preferMembers ranks last the endpoints whose machines have left.
+func (c *Client) preferMembers(order []*replica) {
+	if c.roster.direct {
+		rank := func(one *replica) int { return min(slices.Index(c.roster.members, one.address), 0) }
+		slices.SortStableFunc(order, func(a, b *replica) int { return rank(b) - rank(a) })
+	}
+}
+
+// membersText makes the file, which is "CRC GROUP DIRECT ADDRESS,ADDRESS\n" in every language's client. The
+// checksum covers the Config too, so that a client which is pointed elsewhere does not go back.
+func (c *Client) membersText(group string, direct bool, members string) string {
+	given, _ := parseGroup(c.config.Group)
+	record := fmt.Sprintf("%s %t %s\n", group, direct, members)
+	sum := crc32.ChecksumIEEE([]byte(given + " " + record))
+	for _, address := range c.config.Endpoints {
+		sum ^= crc32.ChecksumIEEE([]byte(address))
+	}
+	return fmt.Sprintf("%08x %s", sum, record)
+}
+
+func (c *Client) saveMembers(text string) {
+	save := func() error {
+		c.saving.Lock()
+		defer c.saving.Unlock()
+		c.mutex.Lock()
+		outdated := text != c.roster.wanted
+		if c.unlock(); outdated {
+			return nil
+		}
+		return maybe.WriteFile(c.config.MembersFile, []byte(text), 0o600)
+	}
+	for err := save(); err != nil; err = save() {
+		if slog.Warn("keelhaul: saving the members", "error", err); sleep(c.life, saveAgain) != nil {
+			return
+		}
+	}
+}
+
+func (c *Client) loadMembers() {
+	if c.config.MembersFile == "" || c.config.OnlyEndpoints {
+		return
+	}
+	content, err := os.ReadFile(c.config.MembersFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	var group, members string
+	var direct bool
+	if err == nil {
+		_, _ = fmt.Sscan(string(content), new(string), &group, &direct, &members) // The checksum decides.
+		if string(content) != c.membersText(group, direct, members) {
+			err = fmt.Errorf("%s is damaged, or is for other endpoints", c.config.MembersFile)
+		}
+	}
+	if err != nil {
+		slog.Warn("keelhaul: loading the members", "error", err)
+		return
+	}
+	c.witness.group = group
+	c.roster = roster{c.replicas.addURLs(strings.Split(members, ",")), direct, string(content)}
+	c.preferMembers(c.replicas.order)
+	c.replicas.homing.favourite = c.replicas.order[0]
+}

@@ -1,0 +1,118 @@
+"""The endpoints that a client was given and those that it has learnt, and which of them it uses."""
+
+import os
+import random
+import zlib
+from pathlib import Path
+
+from ._background import log, now
+from ._endpoints import addresses_of
+
+MAX_FILE = 1 << 16
+SAVE_AGAIN = 60  # seconds after a failure
+
+
+class Roster:
+    """Goes round the usual endpoints, and after a round in vain tries the spares in turns with them.
+
+    The usual ones are those that were given, until a member's own address is known to work. Then they are the members.
+    """
+
+    def __init__(self, given: list[str], given_group: str, file: Path | None) -> None:
+        self.group = given_group
+        self.checksum = 0  # of the members' list, as the group last sent it
+        self.usual = random.sample(given, len(given))
+        self.home = self.usual[0]
+        self._given, self._given_group, self._file = given, given_group, file
+        self._members: list[str] = []
+        self._spares: list[str] = []
+        self._direct = False
+        self._misses = 0
+        self._saved, self._save_at = b"", 0.0
+        if file:
+            self._load(file)
+
+    def move_on(self) -> None:
+        self._misses += 1
+        spares_turn = self._spares and self._misses >= len(self.usual) and (self._misses - len(self.usual)) % 2 == 0
+        if spares_turn:
+            self._spares = self._spares[1:] + self._spares[:1]
+        else:
+            self.usual = self.usual[1:] + self.usual[:1]
+        self.home = (self._spares if spares_turn else self.usual)[0]
+
+    def answered(self, address: str, group: str, members: str | None) -> None:
+        """Take note of an answer, with the members' URLs if it has them."""
+        self._misses = 0
+        before = self._members, self._direct
+        self._direct |= address in self._members
+        if members:
+            try:
+                self._members, self.checksum = addresses_of(members), zlib.crc32(members.encode())
+            except ValueError as error:
+                log.warning("learning the members: %s", error)
+            self._direct |= any(one in self._members for one in (address, *self._given))
+        if before != (self._members, self._direct):
+            self._arrange()
+        if self._file and self._members and (before != (self._members, self._direct) or self._is_unsaved(group)):
+            self.group = group
+            self._save(self._file)
+
+    def _is_unsaved(self, group: str) -> bool:
+        return group != self.group or (not self._saved and now() >= self._save_at)
+
+    def _arrange(self) -> None:
+        usual, others = (self._members, self._given) if self._direct else (self._given, self._members)
+        self.usual = sorted(random.sample(usual, len(usual)), key=lambda one: one != self.home)
+        self._spares = [one for one in random.sample(others, len(others)) if one not in usual]
+
+    def _text(self, record: bytes) -> bytes:
+        """The file is "CRC GROUP DIRECT ADDRESS,ADDRESS", in every language's client.
+
+        The checksum covers what was given too, so that a client which is pointed elsewhere does not go back.
+        """
+        checksum = zlib.crc32(b"%b %b" % (self._given_group.encode(), record))
+        for address in self._given:
+            checksum ^= zlib.crc32(address.encode())
+        return b"%08x %b" % (checksum, record)
+
+    def _save(self, file: Path) -> None:
+        text = self._text(f"{self.group} {str(self._direct).lower()} {','.join(self._members)}\n".encode())
+        try:
+            if text != self._saved:
+                replace_file(file, text)
+            self._saved = text
+        except OSError as error:
+            log.warning("saving the members: %s", error)
+            self._saved, self._save_at = b"", now() + SAVE_AGAIN
+
+    def _load(self, file: Path) -> None:
+        try:
+            with file.open("rb") as source:
+                text = source.read(MAX_FILE)
+            if text != self._text(text[9:]):
+                raise ValueError(f"{file} is damaged, or is for other endpoints")
+            group, direct, members = text[9:].decode().split()
+            self._members = addresses_of(members)
+        except FileNotFoundError:
+            return
+        except (OSError, ValueError) as error:
+            log.warning("loading the members: %s", error)
+            return
+        self.group, self._direct, self._saved = group, direct == "true", text
+        self.checksum = zlib.crc32(members.encode())  # which lacks the schemes, and so brings the present list
+        self._arrange()
+        self.home = self.usual[0]
+
+
+def replace_file(file: Path, content: bytes) -> None:
+    """After a power cut, the file has its old content or the new."""
+    draft = file.with_name(f"{file.name}.new{os.getpid()}")  # Parent and child may save at once.
+    try:
+        with os.fdopen(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as out:
+            out.write(content)
+            out.flush()
+            os.fsync(out.fileno())
+        draft.replace(file)
+    finally:
+        draft.unlink(missing_ok=True)
