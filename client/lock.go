@@ -20,6 +20,8 @@ type LockOptions struct {
 	// forgotten a holder that is still at work. It must be at least the longest
 	// TTL that anyone uses for this lock. The default is TTL.
 	Grace time.Duration
+	// Value is what [Client.Leader] shows while the lock is held, such as the holder's name or address.
+	Value []byte
 }
 
 // Lock is a lock that is held. Waiters get it in the order in which they came.
@@ -121,7 +123,7 @@ func (c *Client) lock(ctx context.Context, name string, options LockOptions, wai
 			return nil, err
 		}
 		l := &Lock{client: c, lease: lease, name: name, key: name + "/" + lease.id.String(), rivals: Prefix(name + "/")}
-		if err = l.acquire(ctx, cmp.Or(options.Grace, lease.ttl), wait); err == nil {
+		if err = l.acquire(ctx, options.Value, cmp.Or(options.Grace, lease.ttl), wait); err == nil {
 			return l, nil
 		}
 		again := errors.Is(err, errLostPlace) || errors.Is(err, ErrLeaseNotFound) ||
@@ -136,12 +138,12 @@ func (c *Client) lock(ctx context.Context, name string, options LockOptions, wai
 	}
 }
 
-func (l *Lock) acquire(ctx context.Context, grace time.Duration, wait bool) error {
+func (l *Lock) acquire(ctx context.Context, value []byte, grace time.Duration, wait bool) error {
 	ctx, cancel := context.WithCancel(insist(ctx))
 	defer cancel()
 	defer context.AfterFunc(l.lease.ctx, cancel)()
 
-	joined, err := l.client.Do(ctx, Put(l.key, nil).WithLease(l.lease.id))
+	joined, err := l.client.Do(ctx, Put(l.key, value).WithLease(l.lease.id))
 	if err != nil {
 		return err
 	}
@@ -223,7 +225,11 @@ func (l *Lock) look(ctx context.Context) (Result, error) {
 }
 
 func (l *Lock) awaitChange(ctx context.Context, key string, after Stamp) error {
-	for _, err := range l.client.watch(ctx, Key(key), after, key == l.key) {
+	return l.client.awaitChange(ctx, Key(key), after, key == l.key)
+}
+
+func (c *Client) awaitChange(ctx context.Context, span Span, after Stamp, passive bool) error {
+	for _, err := range c.watch(ctx, span, after, passive) {
 		if _, reset := errors.AsType[*EpochChange](err); !reset && !errors.Is(err, ErrCompacted) {
 			return err
 		}

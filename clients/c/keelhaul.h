@@ -27,6 +27,7 @@ typedef struct kh_client kh_client;
 typedef struct kh_lease kh_lease;
 typedef struct kh_watcher kh_watcher;
 typedef struct kh_follower kh_follower;
+typedef struct kh_observer kh_observer;
 
 typedef enum {
     KH_OK,
@@ -180,6 +181,10 @@ kh_status kh_lease_keep(kh_client *client, int ttl_seconds, kh_lease **lease);
 /* Queues for a lock, under a new lease. After `wait_ms`, which may be KH_FOREVER, it is refused as "locked". */
 kh_status kh_lock(kh_client *client, const char *name, int ttl_seconds, int64_t wait_ms, kh_lease **lock);
 
+/* The same, with a value that kh_get_leader shows anybody while the lock is held, such as the holder's name. */
+kh_status kh_lock_with_value(kh_client *client, const char *name, const void *value, size_t size, int ttl_seconds,
+                             int64_t wait_ms, kh_lease **lock);
+
 /* The fencing token: each holder's is above that of all before it, across epochs too. It needs all 64 bits. */
 uint64_t kh_lock_token(const kh_lease *lock);
 
@@ -193,6 +198,23 @@ void kh_on_lost(kh_lease *lease, void (*on_lost)(void *arg), void *arg);
 /* Ends and frees a lease or lock, held or lost, and deletes its keys. If the group does not answer, they go when it
  * runs out. */
 void kh_release(kh_lease *lease);
+
+/* A lock's holder, as the group sees it. One that has died leads until its TTL has run out. */
+typedef struct {
+    char *value; /* NULL if the lock is free, or the next holder is waiting out a new epoch. A NUL follows it. */
+    size_t size;
+    uint64_t token;
+} kh_leader;
+
+/* Reads who holds a lock. Give the leader to kh_leader_free afterwards. */
+kh_status kh_get_leader(kh_client *client, const char *name, kh_leader *leader);
+void kh_leader_free(kh_leader *leader);
+
+/* Reports who holds a lock: soon, and after each change, through any outage. It skips a holder that has gone already.
+ * It ends as kh_watch does, with a last call that has an error and no leader. It returns NULL if memory ran out. */
+kh_observer *kh_watch_leader(kh_client *client, const char *name,
+                             void (*on_leader)(void *arg, const kh_leader *leader, const char *error), void *arg);
+void kh_unwatch_leader(kh_observer *observer);
 
 /* ---- Watches ---- */
 

@@ -21,7 +21,7 @@ import (
 func Commands() []*cobra.Command {
 	return []*cobra.Command{
 		getCommand(), putCommand(), putManyCommand(), delCommand(), addCommand(), producerCommand(),
-		watchCommand(), leaseCommand(), lockCommand(), guardCommand(), epochsCommand(), auditCommand(), topCommand(),
+		watchCommand(), leaseCommand(), lockCommand(), leaderCommand(), guardCommand(), epochsCommand(), auditCommand(), topCommand(),
 		backupCommand(), restoreCommand(), importCommand(), mirrorCommand(),
 	}
 }

@@ -23,6 +23,7 @@ const defaultTTL = 10 * time.Second
 func lockCommand() *cobra.Command {
 	var options client.LockOptions
 	var noWait bool
+	var value string
 	command := connected(&cobra.Command{
 		Use:   "lock NAME [-- COMMAND [ARGUMENT...]]",
 		Short: "Run a command while holding a lock",
@@ -49,6 +50,7 @@ For writes to the group itself, give put, put-many, del or add the flag --fenced
 		if r.args[0] == "" {
 			return errors.New("the lock's name is empty")
 		}
+		options.Value = []byte(value)
 		acquire := r.Lock
 		if noWait {
 			acquire = r.TryLock
@@ -69,6 +71,7 @@ For writes to the group itself, give put, put-many, del or add the flag --fenced
 	})
 	command.Flags().DurationVar(&options.TTL, "ttl", defaultTTL, "how long the lock outlives a holder that dies")
 	command.Flags().DurationVar(&options.Grace, "grace", 0, "how long to wait after a blackout, a reset or a restore: the longest --ttl that anyone uses (default: --ttl)")
+	command.Flags().StringVar(&value, "value", "", "what \"keelhaul leader\" shows while the lock is held")
 	command.Flags().BoolVar(&noWait, "no-wait", false, "fail if the lock is held")
 	return command
 }

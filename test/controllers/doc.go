@@ -18,6 +18,9 @@
 //	stamp                     EPOCH INDEX
 //	lease TTL                 ok          ! lost
 //	lock NAME TTL wait|try|MS TOKEN       ! lost
+//	lead NAME TTL VALUE       TOKEN       ! lost
+//	leader NAME               TOKEN VALUE, or none
+//	observe NAME              ok          ! leader TOKEN VALUE, ! leader none, ! refused CODE
 //	remaining                 the milliseconds of the latest lease or lock
 //	release                   ok
 //	watch PREFIX              ok          ! snapshot KEY=VALUE..., ! change KEY=VALUE... DELETED..., ! refused CODE

@@ -9,7 +9,7 @@
  *   process.c  what a fork leaves to the child
  *   json.c     the API's numbers and bytes
  *   keys.c     reads and writes
- *   lease.c, watch.c, follow.c, epoch.c   a kind of task each */
+ *   lease.c, watch.c, follow.c, leader.c, epoch.c   a kind of task each */
 #ifndef KEELHAUL_INTERNAL_H
 #define KEELHAUL_INTERNAL_H
 
@@ -20,6 +20,9 @@
 #include "keelhaul.h"
 
 #pragma GCC visibility push(hidden)
+
+/* Above any that a group takes, and small enough that a replica reads the request before it says so. */
+enum { MAX_VALUE = 2 << 20 };
 
 /* What a second copy of a request would do. A stream is harmless too, and has no deadline. A probe asks one endpoint,
  * once, for its group. */

@@ -3,8 +3,7 @@
 
 #include "internal.h"
 
-/* Above any that a group takes, and small enough that a replica reads the request before it says so. */
-enum { MAX_VALUE = 2 << 20, MAX_STEPS = 2000 };
+enum { MAX_STEPS = 2000 }; /* of which half may be conditions */
 
 static kh_status copy_entry(kh_client *client, const cJSON *fields, kh_entry *entry) {
     return khi_entry(fields, entry) ? KH_OK : khi_fail(&client->last, KH_UNAVAILABLE, "", "out of memory");

@@ -106,10 +106,10 @@ void kh_release(kh_lease *lease) {
 }
 
 /* Joins a lock's queue, or takes up the lease's place in it, and waits there for a while. */
-static kh_status contend(kh_lease *lease, const char *name, int64_t wait_ms) {
+static kh_status contend(kh_lease *lease, const cJSON *claim, int64_t wait_ms) {
     kh_client *client = lease->task.client;
     struct call call;
-    cJSON *request = khi_with_lease(khi_with_text(cJSON_CreateObject(), "name", name), lease);
+    cJSON *request = khi_with_lease(cJSON_Duplicate(claim, true), lease);
     khi_start(&call, client, "lock", khi_with_signed(request, "wait_ms", wait_ms), HARMLESS, client->timeout + wait_ms);
     kh_status status = khi_await(&call);
     if (status == KH_OK && khi_flag(call.reply, "held")) {
@@ -126,14 +126,26 @@ static kh_status contend(kh_lease *lease, const char *name, int64_t wait_ms) {
 }
 
 kh_status kh_lock(kh_client *client, const char *name, int ttl_seconds, int64_t wait_ms, kh_lease **lock) {
+    return kh_lock_with_value(client, name, NULL, 0, ttl_seconds, wait_ms, lock);
+}
+
+kh_status kh_lock_with_value(kh_client *client, const char *name, const void *value, size_t size, int ttl_seconds,
+                             int64_t wait_ms, kh_lease **lock) {
+    *lock = NULL;
+    if (size > MAX_VALUE)
+        return khi_fail(&client->last, KH_REFUSED, "too_large", "too_large: the value has over 2 MiB");
+    cJSON *claim = khi_with_text(cJSON_CreateObject(), "name", name);
+    if (size > 0)
+        claim = khi_with_value(claim, value, size);
     kh_lease *lease;
     kh_status status = kh_lease_keep(client, ttl_seconds, &lease);
     for (int64_t began = khi_now(); status == KH_OK && !lease->fence;) {
         int64_t left = khi_max(khi_max(wait_ms, 0) - (khi_now() - began), 0);
-        status = contend(lease, name, khi_min(left, LOCK_POLL_MS));
+        status = contend(lease, claim, khi_min(left, LOCK_POLL_MS));
         if (status == KH_OK && !lease->fence && khi_now() - began >= wait_ms)
             status = khi_fail(&client->last, KH_REFUSED, "locked", "locked: the lock is held by another");
     }
+    cJSON_Delete(claim);
     if (status != KH_OK)
         kh_release(lease);
     *lock = status == KH_OK ? lease : NULL;

@@ -6,8 +6,10 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/leads"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/queue"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 const (
@@ -62,7 +64,11 @@ func lock(c *call) (members, error) {
 	wait := time.Duration(c.in.optional("wait_ms", maxWaitMillis)) * time.Millisecond
 	until := time.Now().Add(wait)
 	claim, err := accepted(c, func(f *fields) queue.Claim {
-		return queue.Claim{Name: f.bytes("name", 1, maxLockName), Lease: f.lease(), IsLock: true, Until: until}
+		claim := queue.Claim{Name: f.bytes("name", 1, maxLockName), Lease: f.lease(), IsLock: true, Until: until}
+		if f.hasBytes("value") {
+			claim.Value = f.bytes("value", 0, kvapi.MaxRequestBytes)
+		}
+		return claim
 	})
 	if err != nil {
 		return nil, err
@@ -81,6 +87,30 @@ func lock(c *call) (members, error) {
 	default:
 		return nil, err
 	}
+}
+
+func leader(c *call) (members, error) {
+	name, err := accepted(c, func(f *fields) []byte { return f.bytes("name", 1, maxLockName) })
+	if err != nil {
+		return nil, err
+	}
+	front, err := access.Do(c.ctx, &c.group, func() *pb.Request { return rangeOf(queue.Front(*name)) })
+	if err != nil {
+		return nil, err
+	}
+	seal := c.group.seal
+	pause, err := c.queues().UntilLeads(c.ctx, *name, front, false)
+	if err != nil {
+		return nil, err
+	}
+	c.header, c.group.seal, c.size = front.Header, seal, front.SizeVT()
+	return func(o object) object {
+		holder := leads.Holder(*name, front)
+		if holder == nil || pause > 0 {
+			return o.flag("found", false).flag("settling", pause > 0)
+		}
+		return o.flag("found", true).bytes("value", holder.Value).number("token", holder.CreateRevision)
+	}, nil
 }
 
 func unlock(c *call) (members, error) {

@@ -84,6 +84,8 @@ func methodOf(name string) (method, urgency) {
 		return revoke, ending
 	case "lock":
 		return lock, ordinary
+	case "leader":
+		return leader, ordinary
 	case "unlock":
 		return unlock, ending
 	case "epochs":

@@ -9,6 +9,7 @@ import (
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/base/leads"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 )
 
@@ -38,7 +39,7 @@ func isHold(text []byte) bool {
 }
 
 // Stem is what the keys of a lease in a queue begin with.
-func Stem(name []byte, lease int64) []byte { return fmt.Appendf(nil, "%s/%x", name, lease) }
+func Stem(name []byte, lease int64) []byte { return leads.Stem(name, lease) }
 
 // decimalStem is the key of a candidate of Node's etcd3. Such a key bears no note, and each campaign takes a new lease.
 func decimalStem(name []byte, lease int64) []byte { return fmt.Appendf(nil, "%s/%d", name, lease) }

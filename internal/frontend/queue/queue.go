@@ -6,11 +6,11 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/leads"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/vetted"
@@ -43,15 +43,7 @@ func (q Queues) when(ctx context.Context, p *Place, then func() *v1.Op) (*v1.Res
 }
 
 // Front reads the first key of a queue.
-func Front(name []byte) *v1.RangeRequest {
-	return &v1.RangeRequest{
-		Key:        slices.Concat(name, []byte{'/'}),
-		RangeEnd:   slices.Concat(name, []byte{'/' + 1}),
-		SortTarget: v1.SortTarget_SORT_TARGET_CREATE,
-		SortOrder:  v1.SortOrder_SORT_ORDER_ASCEND,
-		Limit:      1,
-	}
-}
+func Front(name []byte) *v1.RangeRequest { return leads.Front(name) }
 
 // nameIn returns the name of the queue that a read spans. Those of Node's etcd3 begin at NAME/\0.
 func nameIn(r *v1.RangeRequest) (name []byte, ok bool) {

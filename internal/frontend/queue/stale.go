@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/leads"
 	"github.com/keelhaul/keelhaul/internal/base/timeline"
 )
 
@@ -25,9 +26,6 @@ var ErrStale = errors.New("an epoch may have lost writes since this key joined i
 // placeNote says that a key is a place in a queue. So does any other note.
 const placeNote = 1
 
-// refusalNote says that a key's client has been refused since a loss. No note from before that loss is as high.
-func refusalNote(loss int64) int64 { return loss + 1 }
-
 // isFirst reports whether a response is of the group's first epoch, before which nothing can have been lost.
 func isFirst(at *v1.Header) bool { return timeline.IsFirst(at.Epoch, at.Index) }
 
@@ -46,7 +44,7 @@ func (q Queues) requeue(ctx context.Context, p *Place, loss int64) (*v1.Response
 		own, err := q.read(ctx, func() *v1.RangeRequest { return withNote(p.key()) })
 		if err != nil {
 			return nil, err
-		} else if own.GetQueuedAt() != refusalNote(loss) {
+		} else if own.GetQueuedAt() != leads.RefusalNote(loss) {
 			return nil, q.refuse(ctx, p, loss)
 		}
 	}
@@ -59,7 +57,7 @@ func (q Queues) requeue(ctx context.Context, p *Place, loss int64) (*v1.Response
 
 // refuse returns ErrStale even if its put fails. That may have left the note, and a retry would take the client for warned.
 func (q Queues) refuse(ctx context.Context, p *Place, loss int64) error {
-	_, _ = q.rewrite(ctx, p, refusalNote(loss), false)
+	_, _ = q.rewrite(ctx, p, leads.RefusalNote(loss), false)
 	return ErrStale
 }
 

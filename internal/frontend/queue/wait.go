@@ -28,7 +28,7 @@ const (
 type Claim struct {
 	Name, Value []byte
 	Lease       int64
-	// IsLock is for a lock, which has no value of its own to put, and gives a new key a nonce.
+	// IsLock is for a lock, which gives a new key a nonce, and leaves the value of one that it takes up.
 	IsLock bool
 	// Until, if set, is for a client that polls. Its call ends then with ErrWaiting, and however
 	// the call ends, its key stays in the queue for the next one.

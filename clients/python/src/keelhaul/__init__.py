@@ -10,6 +10,7 @@ from ._client import Client
 from ._epochs import EpochChange
 from ._errors import Error, Refused, Unavailable, UnknownOutcome
 from ._follow import Follower, LastKnown
+from ._leader import Leader
 from ._lease import Lease, Lock
 from ._values import Change, Entry, Result, Stamp
 
@@ -21,6 +22,7 @@ __all__ = [
     "Error",
     "Follower",
     "LastKnown",
+    "Leader",
     "Lease",
     "Lock",
     "Refused",

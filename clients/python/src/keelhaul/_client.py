@@ -8,6 +8,7 @@ from pathlib import Path
 from ._epochs import Announcer, EpochChange
 from ._errors import Refused
 from ._follow import Follower
+from ._leader import Leader, leader_of, watch_leader
 from ._lease import Lease, Lock
 from ._tls import Credentials, File
 from ._transport import Kind, Transport
@@ -185,16 +186,34 @@ class Client:
         return Lease(self._transport, ttl, on_lost)
 
     def lock(
-        self, name: str, ttl: int = 10, *, wait: float = math.inf, on_lost: Callable[[], object] | None = None
+        self,
+        name: str,
+        ttl: int = 10,
+        *,
+        value: str | bytes = b"",
+        wait: float = math.inf,
+        on_lost: Callable[[], object] | None = None,
     ) -> Lock:
-        """Queue for a lock, which outlives a dead holder by `ttl`. After `wait` seconds it is refused as "locked"."""
+        """Queue for a lock, which outlives a dead holder by `ttl`. After `wait` seconds it is refused as "locked".
+
+        While it is held, `leader` shows anybody its `value`, such as the holder's name or address.
+        """
+        claim = bytes_field("name", name) | (bytes_field("value", value) if value != b"" else {})
         lock = Lock(self._transport, ttl)
         try:
-            lock._acquire(name, wait, on_lost)
+            lock._acquire(claim, wait, on_lost)
         except BaseException:
             lock.release()
             raise
         return lock
+
+    def leader(self, name: str) -> Leader | None:
+        """Read who holds a lock. None if it is free, or the next holder is waiting out a new epoch."""
+        return leader_of(self._transport.call("leader", bytes_field("name", name)))
+
+    def watch_leader(self, name: str) -> Generator[Leader | None, None, None]:
+        """Yield `leader`: at once, and after each change. It skips a holder that has gone, and ends as `watch` does."""
+        return watch_leader(self._transport, name)
 
     def watch(self, key: str, *, prefix: bool = False, after: Stamp | None = None) -> Generator[Change, None, None]:
         """Yield every change to a key or a prefix, once each and in order, through any outage.

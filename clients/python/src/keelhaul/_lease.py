@@ -105,11 +105,11 @@ class Lock(Lease):
     token: int
     """The fencing token: each holder's is above that of all before it, across epochs too."""
 
-    def _acquire(self, name: str, longest: float, on_lost: Callable[[], object] | None) -> None:
+    def _acquire(self, claim: Json, longest: float, on_lost: Callable[[], object] | None) -> None:
         deadline = now() + longest
         while self.held:
             wait_ms = int(1000 * max(min(deadline - now(), LOCK_POLL), 0))
-            fields = bytes_field("name", name) | {"lease": str(self.id), "wait_ms": str(wait_ms)}
+            fields = claim | {"lease": str(self.id), "wait_ms": str(wait_ms)}
             reply, sent = self._transport.timed_call("lock", fields, self._transport.timeout + LOCK_POLL)
             with self._mutex:
                 if reply["held"] and self.held:

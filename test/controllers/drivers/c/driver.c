@@ -64,6 +64,26 @@ static void on_change(void *out, const kh_change *change) {
     fputs("\n", out);
 }
 
+static void show_leader(FILE *out, const kh_leader *leader) {
+    if (!leader->value) {
+        fputs("none", out);
+        return;
+    }
+    fprintf(out, "%" PRIu64 " ", leader->token);
+    show(out, leader->value, leader->size);
+}
+
+static void on_leader(void *out, const kh_leader *leader, const char *error) {
+    if (error) {
+        on_change(out, &(kh_change){.error = error});
+        return;
+    }
+    use_client();
+    fputs("! leader ", out);
+    show_leader(out, leader);
+    fputs("\n", out);
+}
+
 static void on_value(void *out, const kh_entry *entry) {
     use_client();
     fputs("! value ", out);
@@ -147,6 +167,20 @@ static kh_status run(FILE *out, char **word) {
             kh_on_lost(held, on_lost, stdout);
             fprintf(out, "%" PRIu64, kh_lock_token(held));
         }
+    } else if (is(word[0], "lead")) {
+        if ((status = kh_lock_with_value(kh, word[1], word[3], unescape(word[3]), atoi(word[2]), KH_FOREVER, &held)) ==
+            KH_OK) {
+            kh_on_lost(held, on_lost, stdout);
+            fprintf(out, "%" PRIu64, kh_lock_token(held));
+        }
+    } else if (is(word[0], "leader")) {
+        kh_leader leader;
+        status = kh_get_leader(kh, word[1], &leader);
+        show_leader(out, &leader);
+        kh_leader_free(&leader);
+    } else if (is(word[0], "observe")) {
+        kh_watch_leader(kh, word[1], on_leader, stdout);
+        fputs("ok", out);
     } else if (is(word[0], "remaining")) {
         fprintf(out, "%" PRId64, kh_remaining_ms(held));
     } else if (is(word[0], "release")) {

@@ -116,12 +116,17 @@ func (d *driver) run(word []string) (answer any, err error) {
 		if d.lease, err = d.kh.KeepLease(ctx, time.Duration(number(word[1]))*time.Second); err == nil {
 			d.hold(d.lease, d.lease.Revoke)
 		}
-	case "lock":
-		options := client.LockOptions{TTL: time.Duration(number(word[2])) * time.Second}
-		if d.lock, err = choose(word[3] == "wait", d.kh.Lock, d.kh.TryLock)(ctx, word[1], options); err == nil {
+	case "lock", "lead":
+		options := client.LockOptions{TTL: time.Duration(number(word[2])) * time.Second, Value: choose(word[0] == "lead", unescape(word[3]), nil)}
+		if d.lock, err = choose(word[3] == "wait" || word[0] == "lead", d.kh.Lock, d.kh.TryLock)(ctx, word[1], options); err == nil {
 			d.hold(d.lock, d.lock.Unlock)
 			return d.lock.Token(), nil
 		}
+	case "leader":
+		leader, err := d.kh.Leader(ctx, word[1])
+		return named(leader), err
+	case "observe":
+		go d.observe(word[1])
 	case "remaining":
 		return choose(d.held.Err() == nil, time.Until(d.held.Until()).Milliseconds(), 0), nil
 	case "release":
@@ -203,6 +208,18 @@ func (d *driver) watch(span client.Span) {
 			}
 		}
 	}
+}
+
+func (d *driver) observe(name string) {
+	for leader, err := range d.kh.WatchLeader(ctx, name) {
+		if !refused(err) && err == nil {
+			fmt.Println("! leader", named(leader))
+		}
+	}
+}
+
+func named(leader client.Leader) string {
+	return choose(leader.Found, fmt.Sprint(leader.Token, " ", shown(true, leader.Value)), "none")
 }
 
 // refused tells of an error that ends a watch for good.

@@ -25,6 +25,10 @@ def pairs(entries):
     return [f"{entry.key}={shown(entry.value)}" for entry in entries]
 
 
+def named(leader):
+    return f"{leader.token} {shown(leader.value)}" if leader else "none"
+
+
 class Driver:
     def __init__(self, producer, timeout_ms):
         self.kh = keelhaul.Client(producer=producer, timeout=int(timeout_ms) / 1000, on_epoch=self.on_epoch)
@@ -36,9 +40,16 @@ class Driver:
         say("! epoch", "lost" if change.may_have_lost(*self.written) else "kept")
 
     def watch(self, prefix):
+        changes = self.kh.watch(prefix, prefix=True)
+        self.report(["snapshot" if one.snapshot else "change", *pairs(one.entries), *one.deleted] for one in changes)
+
+    def observe(self, name):
+        self.report(["leader", named(leader)] for leader in self.kh.watch_leader(name))
+
+    def report(self, notices):
         try:
-            for change in self.kh.watch(prefix, prefix=True):
-                say("!", "snapshot" if change.snapshot else "change", *pairs(change.entries), *change.deleted)
+            for words in notices:
+                say("!", *words)
         except keelhaul.Refused as refusal:
             say("! refused", refusal.code)
         except keelhaul.Unavailable:
@@ -96,6 +107,13 @@ class Driver:
                 wait = math.inf if how == "wait" else 0 if how == "try" else int(how) / 1000
                 self.held = kh.lock(name, int(ttl), wait=wait, on_lost=lambda: say("! lost"))
                 return self.held.token
+            case ["lead", name, ttl, value]:
+                self.held = kh.lock(name, int(ttl), value=unquote_to_bytes(value), on_lost=lambda: say("! lost"))
+                return self.held.token
+            case ["leader", name]:
+                return named(kh.leader(name))
+            case ["observe", name]:
+                threading.Thread(target=self.observe, args=[name]).start()
             case ["remaining"]:
                 return int(self.held.remaining * 1000)
             case ["release"]:
