@@ -124,12 +124,14 @@ kh_status kh_list(kh_client *client, const char *prefix, void (*visit)(void *arg
 
 typedef struct {
     /* From 1. With it a write applies once, however often it is repeated, even by a later run of the program. Have one
-     * such write under way at a time, each with a higher sequence than the last. It needs kh_config.producer. */
+     * such write under way at a time, each with a higher sequence than the last. It needs a producer. */
     uint64_t sequence;
     /* The keys that are put end with this lease. */
     const kh_lease *lease;
     /* From kh_lock. The write is refused as "fenced" unless the group finds that lock still held. */
     const kh_lease *fence;
+    /* In place of kh_config.producer, so that one process can speak for many devices. Each has its own sequence. */
+    const char *producer;
 } kh_options;
 
 typedef struct {
@@ -172,6 +174,7 @@ kh_status kh_add(kh_client *client, const char *key, int64_t delta, const kh_opt
 /* Reads the producer's latest sequence that has applied, or 0. A write with the next may be on its way.
  * If the group has lost the latest that this client knew, writes are refused as "sequence_lost" until this call. */
 kh_status kh_last_sequence(kh_client *client, uint64_t *sequence);
+kh_status kh_last_sequence_of(kh_client *client, const char *producer, uint64_t *sequence);
 
 /* ---- Leases and locks ---- */
 

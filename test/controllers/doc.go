@@ -15,6 +15,7 @@
 //	add KEY DELTA             SUM
 //	many STEP,STEP...         ok or no    A step is KEY=VALUE, KEY to delete it, or KEY@INDEX for a condition.
 //	sequence                  the producer's latest
+//	as PRODUCER               ok          Later sequences are that producer's.
 //	stamp                     EPOCH INDEX
 //	lease TTL                 ok          ! lost
 //	lock NAME TTL wait|try|MS TOKEN       ! lost

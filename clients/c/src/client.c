@@ -157,6 +157,8 @@ void kh_close(kh_client *client) {
     curl_multi_cleanup(client->transfers);
     curl_global_cleanup();
     khi_close_roster(client);
+    for (struct producer *one; (one = client->producers); free(one))
+        client->producers = one->next;
     void *owned[] = {client->ca,    client->cert, client->key,    client->producer,
                      client->group, client->seal, client->sockets};
     for (size_t i = 0; i < sizeof owned / sizeof *owned; i++)

@@ -97,6 +97,15 @@ struct task {
     void (*clear)(struct task *);
 };
 
+/* What a producer's next write must follow. */
+struct producer {
+    struct producer *next;
+    uint64_t known;
+    /* A program may ask for its sequence and not go back, so this holds until a write goes back, or is refused. */
+    uint64_t written;
+    char name[];
+};
+
 /* Addresses are host:port, with commas. */
 struct roster {
     char *given, *given_group, *members, *file;
@@ -118,9 +127,7 @@ struct kh_client {
     int64_t usual_wait, last_wait;
     struct census *census; /* while one is under way */
     char *ca, *cert, *key, *producer;
-    uint64_t known_sequence;
-    /* A program may ask for its sequence and not go back, so this holds until a write goes back, or is refused. */
-    uint64_t written_sequence;
+    struct producer *producers;
     int64_t timeout;
     unsigned seed;
 

@@ -49,18 +49,40 @@ static kh_status refuse(kh_client *client, const char *refusal, const char *why)
     return khi_fail(&client->last, KH_REFUSED, refusal, "%s: %s", refusal, why);
 }
 
-static const char no_producer[] = "a sequence needs a client with a producer";
+/* Returns NULL if it has failed. The name may be NULL, for the client's own. */
+static struct producer *find_producer(kh_client *client, const char *name) {
+    if (!(name = name ? name : client->producer) || !*name) {
+        refuse(client, "invalid", "a sequence needs a producer");
+        return NULL;
+    }
+    struct producer *one = client->producers;
+    while (one && strcmp(one->name, name))
+        one = one->next;
+    if (!one && (one = calloc(1, sizeof *one + strlen(name) + 1))) {
+        strcpy(one->name, name);
+        one->next = client->producers;
+        client->producers = one;
+    }
+    if (!one)
+        khi_fail(&client->last, KH_UNAVAILABLE, "", "out of memory");
+    return one;
+}
 
 kh_status kh_last_sequence(kh_client *client, uint64_t *sequence) {
-    if (!client->producer || !*client->producer)
-        return refuse(client, "invalid", no_producer);
-    cJSON *request = khi_with_text(cJSON_CreateObject(), "producer", client->producer), *reply;
+    return kh_last_sequence_of(client, NULL, sequence);
+}
+
+kh_status kh_last_sequence_of(kh_client *client, const char *name, uint64_t *sequence) {
+    struct producer *producer = find_producer(client, name);
+    if (!producer)
+        return client->last.status;
+    cJSON *request = khi_with_text(cJSON_CreateObject(), "producer", producer->name), *reply;
     kh_status status = khi_ask(client, "producer/list", request, HARMLESS, &reply);
     *sequence = khi_number(cJSON_GetArrayItem(khi_field(reply, "producers"), 0), "sequence");
     if (status == KH_OK)
-        client->known_sequence = *sequence;
-    if (status == KH_OK && *sequence > client->written_sequence)
-        client->written_sequence = *sequence;
+        producer->known = *sequence;
+    if (status == KH_OK && *sequence > producer->written)
+        producer->written = *sequence;
     cJSON_Delete(reply);
     return status;
 }
@@ -118,7 +140,7 @@ static kh_status judge_steps(kh_client *client, struct write write) {
     return KH_OK;
 }
 
-static cJSON *request_of(const kh_client *client, struct write write, const kh_options *options) {
+static cJSON *request_of(const struct producer *producer, struct write write, const kh_options *options) {
     cJSON *request = keys_of(write);
     if (write.size)
         request = khi_with_value(request, write.value, *write.size);
@@ -126,11 +148,11 @@ static cJSON *request_of(const kh_client *client, struct write write, const kh_o
         request = khi_with_number(request, "modified", *write.modified);
     if (write.delta)
         request = khi_with_signed(request, "delta", *write.delta);
-    if (options->sequence) {
-        request = khi_with_number(khi_with_text(request, "producer", client->producer), "sequence", options->sequence);
+    if (producer) {
+        request = khi_with_number(khi_with_text(request, "producer", producer->name), "sequence", options->sequence);
         uint64_t before = options->sequence - 1;
-        uint64_t written = before < client->written_sequence ? before : client->written_sequence;
-        uint64_t follows = written > client->known_sequence ? written : client->known_sequence;
+        uint64_t written = before < producer->written ? before : producer->written;
+        uint64_t follows = written > producer->known ? written : producer->known;
         request = khi_with_number(request, "follows", follows);
     }
     if (options->lease)
@@ -143,8 +165,11 @@ static kh_status submit(kh_client *client, struct write write, const kh_options 
     options = options ? options : &none;
     if (result)
         *result = (kh_result){0};
-    if (options->sequence && !client->producer)
-        return refuse(client, "invalid", no_producer);
+    struct producer *producer = options->sequence ? find_producer(client, options->producer) : NULL;
+    if (options->sequence && !producer)
+        return client->last.status;
+    if (options->producer && !options->sequence)
+        return refuse(client, "invalid", "a write that names a producer needs a sequence");
     if (options->fence && kh_lock_token(options->fence) == 0)
         return refuse(client, "invalid", "the fence must be from kh_lock");
     if (write.size && *write.size > MAX_VALUE)
@@ -152,13 +177,13 @@ static kh_status submit(kh_client *client, struct write write, const kh_options 
     if (judge_steps(client, write) != KH_OK)
         return KH_REFUSED;
 
-    cJSON *request = request_of(client, write, options), *reply;
+    cJSON *request = request_of(producer, write, options), *reply;
     kh_status status = khi_ask(client, write.name, request, options->sequence ? NUMBERED_WRITE : PLAIN_WRITE, &reply);
-    if (status == KH_OK && options->sequence)
-        client->known_sequence = client->written_sequence = options->sequence;
-    if (status == KH_REFUSED && !strcmp(client->last.refusal, "sequence_lost") && client->written_sequence) {
-        client->known_sequence = client->written_sequence;
-        client->written_sequence = 0;
+    if (status == KH_OK && producer)
+        producer->known = producer->written = options->sequence;
+    if (status == KH_REFUSED && !strcmp(client->last.refusal, "sequence_lost") && producer && producer->written) {
+        producer->known = producer->written;
+        producer->written = 0;
     }
     if (status == KH_OK && result) {
         result->duplicate = khi_flag(reply, "duplicate");

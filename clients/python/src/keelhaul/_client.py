@@ -3,6 +3,7 @@
 import math
 import os
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
 from pathlib import Path
 
 from ._epochs import Announcer, EpochChange
@@ -16,6 +17,15 @@ from ._values import Change, Entry, Json, Result, Stamp, bytes_field, entry_of, 
 from ._watch import watch
 
 
+@dataclass
+class _Sequences:
+    """What a producer's next write must follow."""
+
+    known: int = 0
+    # A program may ask for its sequence and not go back, so this holds until a write goes back, or is refused.
+    written: int = 0
+
+
 class Client:
     """Talks to one group. Threads may share it, and its callbacks run in threads of its own.
 
@@ -24,6 +34,7 @@ class Client:
 
     Every write takes a `sequence` and a `fence`. With a sequence it applies once, however often it is repeated, even by
     a later run of the program. Have one such write under way at a time, each with a higher sequence than the last.
+    A write may name its own `producer`, so that one process can speak for many devices. Each has its own sequence.
     With a lock as its fence, a write is refused as "fenced" unless the group finds that lock still held.
 
     After a fork, the client, its watches and its followers go on in both processes. Leases and locks stay the parent's:
@@ -75,9 +86,7 @@ class Client:
         file = Path(members_file).absolute() if members_file else None
         self._transport = Transport(endpoints, group or "", credentials, timeout, file, only_endpoints)
         self._producer = producer
-        self._known_sequence = 0
-        # A program may ask for its sequence and not go back, so this holds until a write goes back, or is refused.
-        self._written_sequence = 0
+        self._sequences: dict[str, _Sequences] = {}
         self._announcer = Announcer(self._transport, on_epoch) if on_epoch else None
 
     def close(self) -> None:
@@ -121,10 +130,11 @@ class Client:
         *,
         lease: Lease | None = None,
         sequence: int | None = None,
+        producer: str | None = None,
         fence: Lock | None = None,
     ) -> Result:
         """Write a key, which ends with the lease if one is given."""
-        return self._write("put", bytes_field("key", key) | _content(value, lease), sequence, fence)
+        return self._write("put", bytes_field("key", key) | _content(value, lease), sequence, producer, fence)
 
     def compare_and_set(
         self,
@@ -134,11 +144,12 @@ class Client:
         *,
         lease: Lease | None = None,
         sequence: int | None = None,
+        producer: str | None = None,
         fence: Lock | None = None,
     ) -> Result:
         """Write a key if its `Entry.modified` is still this; 0 means that it must not exist. See `Result.succeeded`."""
         fields = bytes_field("key", key) | {"modified": str(modified)} | _content(value, lease)
-        return self._write("compare-and-set", fields, sequence, fence)
+        return self._write("compare-and-set", fields, sequence, producer, fence)
 
     def put_many(
         self,
@@ -148,6 +159,7 @@ class Client:
         if_modified: Mapping[str, int] | None = None,
         lease: Lease | None = None,
         sequence: int | None = None,
+        producer: str | None = None,
         fence: Lock | None = None,
     ) -> Result:
         """Write some keys and delete others, up to 1,000 in all, at one index. A watch gets them as one change.
@@ -161,25 +173,36 @@ class Client:
             "delete": [bytes_field("key", key) for key in delete],
             "if": [bytes_field("key", key) | {"modified": str(index)} for key, index in (if_modified or {}).items()],
         }
-        return self._write("put-many", fields, sequence, fence)
+        return self._write("put-many", fields, sequence, producer, fence)
 
-    def delete(self, key: str, *, sequence: int | None = None, fence: Lock | None = None) -> Result:
+    def delete(
+        self, key: str, *, sequence: int | None = None, producer: str | None = None, fence: Lock | None = None
+    ) -> Result:
         """Delete a key."""
-        return self._write("delete", bytes_field("key", key), sequence, fence)
+        return self._write("delete", bytes_field("key", key), sequence, producer, fence)
 
-    def add(self, key: str, delta: int, *, sequence: int | None = None, fence: Lock | None = None) -> Result:
+    def add(
+        self,
+        key: str,
+        delta: int,
+        *,
+        sequence: int | None = None,
+        producer: str | None = None,
+        fence: Lock | None = None,
+    ) -> Result:
         """Add to a key that holds a decimal number of 64 bits, or is missing. See `Result.counter`."""
-        return self._write("add", bytes_field("key", key) | {"delta": str(delta)}, sequence, fence)
+        return self._write("add", bytes_field("key", key) | {"delta": str(delta)}, sequence, producer, fence)
 
-    def last_sequence(self) -> int:
+    def last_sequence(self, producer: str | None = None) -> int:
         """Return the producer's latest sequence that has applied, or 0. A write with the next may be on its way.
 
         If the group has lost the latest that this client knew, writes are refused as "sequence_lost" until this call.
         """
-        producers = self._transport.call("producer/list", self._producer_field())["producers"]
-        self._known_sequence = int(producers[0]["sequence"]) if producers else 0
-        self._written_sequence = max(self._written_sequence, self._known_sequence)
-        return self._known_sequence
+        field, sequences = self._producer_named(producer)
+        producers = self._transport.call("producer/list", field)["producers"]
+        sequences.known = int(producers[0]["sequence"]) if producers else 0
+        sequences.written = max(sequences.written, sequences.known)
+        return sequences.known
 
     def lease(self, ttl: int = 10, *, on_lost: Callable[[], object] | None = None) -> Lease:
         """Get a lease of so many seconds, and keep it. `on_lost` is called if it may have ended unreleased."""
@@ -246,15 +269,18 @@ class Client:
         """
         return Follower(self._transport, key, on_change, Path(file) if file else None, refresh)
 
-    def _producer_field(self) -> Json:
-        if not self._producer:
-            raise ValueError("a sequence needs a Client with a producer")
-        return bytes_field("producer", self._producer)
+    def _producer_named(self, name: str | None) -> tuple[Json, _Sequences]:
+        if not (name := self._producer if name is None else name):
+            raise ValueError("a sequence needs a producer")
+        return bytes_field("producer", name), self._sequences.setdefault(name, _Sequences())
 
-    def _write(self, name: str, fields: Json, sequence: int | None, fence: Lock | None) -> Result:
+    def _write(self, name: str, fields: Json, sequence: int | None, producer: str | None, fence: Lock | None) -> Result:
         if sequence is not None:
-            follows = max(self._known_sequence, min(self._written_sequence, sequence - 1))
-            fields |= self._producer_field() | {"sequence": str(sequence), "follows": str(follows)}
+            field, sequences = self._producer_named(producer)
+            follows = max(sequences.known, min(sequences.written, sequence - 1))
+            fields |= field | {"sequence": str(sequence), "follows": str(follows)}
+        elif producer is not None:
+            raise ValueError("a write that names a producer needs a sequence")
         if fence is not None:
             if not isinstance(fence, Lock):
                 raise TypeError("fence must be a Lock")
@@ -263,10 +289,10 @@ class Client:
             reply = self._transport.call(name, fields, Kind.PLAIN_WRITE if sequence is None else Kind.NUMBERED_WRITE)
         except Refused as refusal:
             if refusal.code == "sequence_lost":
-                self._known_sequence, self._written_sequence = follows, 0
+                sequences.known, sequences.written = follows, 0
             raise
         if sequence is not None:
-            self._known_sequence = self._written_sequence = sequence
+            sequences.known = sequences.written = sequence
         return Result(
             stamp=stamp_of(reply.get("first", reply)),
             duplicate=reply["duplicate"],

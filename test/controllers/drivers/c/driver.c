@@ -12,7 +12,7 @@
 static kh_client *kh;
 static kh_lease *held;
 static kh_follower *follower;
-static char written_key[256];
+static char written_key[256], producer[256];
 static kh_stamp written;
 
 static bool is(const char *word, const char *text) { return word && !strcmp(word, text); }
@@ -114,7 +114,8 @@ static kh_status run_write(FILE *out, char **word) {
     const char *number = option[is(*option, "fenced")];
     kh_options options = {.sequence = number ? strtoull(number, NULL, 10) : 0,
                           .lease = is(*option, "leased") ? held : NULL,
-                          .fence = is(*option, "fenced") ? held : NULL};
+                          .fence = is(*option, "fenced") ? held : NULL,
+                          .producer = *producer ? producer : NULL};
     kh_result result;
     kh_status status;
     if (is(word[0], "put"))
@@ -153,8 +154,11 @@ static kh_status run(FILE *out, char **word) {
         fputs("entries", out);
         status = kh_list(kh, word[1], show_entry, out);
     } else if (is(word[0], "sequence")) {
-        status = kh_last_sequence(kh, &sequence);
+        status = *producer ? kh_last_sequence_of(kh, producer, &sequence) : kh_last_sequence(kh, &sequence);
         fprintf(out, "%" PRIu64, sequence);
+    } else if (is(word[0], "as")) {
+        snprintf(producer, sizeof producer, "%s", word[1]);
+        fputs("ok", out);
     } else if (is(word[0], "stamp")) {
         fprintf(out, "%" PRIu64 " %" PRIu64, kh_newest_stamp(kh).epoch, kh_newest_stamp(kh).index);
     } else if (is(word[0], "lease")) {

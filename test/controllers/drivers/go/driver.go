@@ -19,14 +19,14 @@ import (
 )
 
 type driver struct {
-	kh       *client.Client
-	lease    *client.Lease
-	lock     *client.Lock
-	held     holding
-	release  func(context.Context) error
-	follower *client.Follower
-	key      string
-	written  client.Stamp
+	kh            *client.Client
+	lease         *client.Lease
+	lock          *client.Lock
+	held          holding
+	release       func(context.Context) error
+	follower      *client.Follower
+	key, producer string
+	written       client.Stamp
 }
 
 type holding interface {
@@ -46,7 +46,7 @@ var (
 )
 
 func main() {
-	var d driver
+	d := driver{producer: os.Args[1]}
 	config, err := client.ConfigFromEnvironment()
 	if err != nil {
 		log.Fatal(err)
@@ -108,8 +108,10 @@ func (d *driver) run(word []string) (answer any, err error) {
 	case "many":
 		return d.write(many(word[1]), word, word[2:])
 	case "sequence":
-		read, err := d.kh.Do(ctx, client.InspectProducer(os.Args[1]))
+		read, err := d.kh.Do(ctx, client.InspectProducer(d.producer))
 		return append(read.Producers, client.Producer{})[0].Sequence, err
+	case "as":
+		d.producer = word[1]
 	case "stamp":
 		return fmt.Sprint(d.kh.Stamp().Epoch, d.kh.Stamp().Index), nil
 	case "lease":
@@ -155,7 +157,7 @@ func (d *driver) write(op client.Op, word, options []string) (string, error) {
 		case "fenced":
 			op = op.Fenced(d.lock.Held())
 		default:
-			op = op.Once(os.Args[1], uint64(number(option)))
+			op = op.Once(d.producer, uint64(number(option)))
 		}
 	}
 	result, err := d.kh.Do(ctx, op)

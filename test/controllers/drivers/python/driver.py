@@ -32,7 +32,7 @@ def named(leader):
 class Driver:
     def __init__(self, producer, timeout_ms):
         self.kh = keelhaul.Client(producer=producer, timeout=int(timeout_ms) / 1000, on_epoch=self.on_epoch)
-        self.held = self.follower = None
+        self.held = self.follower = self.producer = None
         self.written = "", keelhaul.Stamp()
 
     def on_epoch(self, change):
@@ -62,7 +62,7 @@ class Driver:
             case ["fenced", *number]:
                 result = method(key, *arguments, fence=self.held, sequence=int(number[0]) if number else None)
             case _:
-                result = method(key, *arguments, sequence=int(option[0]) if option else None)
+                result = method(key, *arguments, sequence=int(option[0]) if option else None, producer=self.producer)
         self.written = key, result.stamp
         answer = result.counter if method == self.kh.add else "ok" if result.succeeded else "no"
         return f"{answer} duplicate" if result.duplicate else answer
@@ -98,7 +98,9 @@ class Driver:
             case ["many", steps, *option]:
                 return self.write(self.put_many, steps, option=option)
             case ["sequence"]:
-                return kh.last_sequence()
+                return kh.last_sequence(self.producer)
+            case ["as", producer]:
+                self.producer = producer
             case ["stamp"]:
                 return f"{kh.stamp.epoch} {kh.stamp.index}"
             case ["lease", ttl]:
