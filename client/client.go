@@ -55,6 +55,11 @@ type Config struct {
 	// takes if that is more, and 300 ms until it knows. The default is 25 ms.
 	HedgeAfter time.Duration
 
+	// Heartbeat is how often a quiet watch hears from its replica, from a second to a minute. One that hangs is
+	// left 2 s after that, or as soon as a call finds it slow. The default is a second, which suits a server.
+	// On a metered link choose 10 s: see journal/clients/an-idle-device-hears-less.md.
+	Heartbeat time.Duration
+
 	// MaxInFlight bounds the calls that have begun and not ended. Further ones
 	// fail with [ErrBusy]. The default is 16,384.
 	MaxInFlight int
@@ -107,6 +112,9 @@ type Client struct {
 func New(config Config) (*Client, error) {
 	if config.Timeout < 0 || config.HedgeAfter < 0 || config.MaxInFlight < 0 {
 		return nil, errors.New("keelhaul: Timeout, HedgeAfter and MaxInFlight must not be negative")
+	}
+	if config.Heartbeat != 0 && (config.Heartbeat < time.Second || config.Heartbeat > time.Minute) {
+		return nil, errors.New("keelhaul: Heartbeat must be from a second to a minute")
 	}
 	config.Timeout = cmp.Or(config.Timeout, 30*time.Second)
 	config.HedgeAfter = cmp.Or(config.HedgeAfter, 25*time.Millisecond)

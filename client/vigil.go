@@ -35,14 +35,17 @@ type vigil struct {
 	passed int
 }
 
-func (v *vigil) start(connection *connection) {
+func (v *vigil) start(connection *connection) { v.startAfter(0, connection) }
+
+// startAfter allows for a silence that the client has asked for.
+func (v *vigil) startAfter(hush time.Duration, connection *connection) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.connection, v.since = connection, time.Now()
+	v.connection, v.since = connection, time.Now().Add(hush)
 	if v.timer == nil {
-		v.timer = time.AfterFunc(v.silence(), v.check)
+		v.timer = time.AfterFunc(hush+v.silence(), v.check)
 	} else {
-		v.timer.Reset(v.silence())
+		v.timer.Reset(hush + v.silence())
 	}
 }
 

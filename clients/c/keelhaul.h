@@ -80,6 +80,9 @@ typedef struct {
     /* Learn no addresses, which spares a client behind a proxy its attempts at them. It is off so that a client
      * outlives its first replicas. See journal/clients/clients-follow-their-group.md. */
     bool only_endpoints;
+    /* For how long a quiet watch hears nothing, from 500 to 60,000. The default is 5 s. It leaves a replica that hangs
+     * 0.7 s after that, or as soon as a call finds it silent. */
+    int heartbeat_ms;
 } kh_config;
 
 /* Makes a client, which connects when it is first used. On failure it returns NULL, and says why in `error`. */

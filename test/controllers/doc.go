@@ -30,5 +30,6 @@
 //	fork                      ok          A child takes the commands, until
 //	exit                      ok          it releases its lease, closes its client, and ends.
 //
+// $HEARTBEAT_MS sets the client's heartbeat.
 // A new epoch prints "! epoch lost" if it may have lost the driver's latest write, and else "! epoch kept".
 package controllers

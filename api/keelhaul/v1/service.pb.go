@@ -78,7 +78,9 @@ type Call struct {
 	// Chosen by the client, and echoed in the reply.
 	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// A wrapped Request.
-	Wrapped       []byte `protobuf:"bytes,2,opt,name=wrapped,proto3" json:"wrapped,omitempty"`
+	Wrapped []byte `protobuf:"bytes,2,opt,name=wrapped,proto3" json:"wrapped,omitempty"`
+	// For a watch: about how long it may be silent, up to a minute. The default is a second.
+	HeartbeatMs   uint32 `protobuf:"varint,3,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -125,6 +127,13 @@ func (x *Call) GetWrapped() []byte {
 		return x.Wrapped
 	}
 	return nil
+}
+
+func (x *Call) GetHeartbeatMs() uint32 {
+	if x != nil {
+		return x.HeartbeatMs
+	}
+	return 0
 }
 
 type Calls struct {
@@ -895,10 +904,11 @@ var File_keelhaul_v1_service_proto protoreflect.FileDescriptor
 
 const file_keelhaul_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x19keelhaul/v1/service.proto\x12\vkeelhaul.v1\"0\n" +
+	"\x19keelhaul/v1/service.proto\x12\vkeelhaul.v1\"S\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
-	"\awrapped\x18\x02 \x01(\fR\awrapped\"\x8d\x01\n" +
+	"\awrapped\x18\x02 \x01(\fR\awrapped\x12!\n" +
+	"\fheartbeat_ms\x18\x03 \x01(\rR\vheartbeatMs\"\x8d\x01\n" +
 	"\x05Calls\x12'\n" +
 	"\x05calls\x18\x01 \x03(\v2\x11.keelhaul.v1.CallR\x05calls\x12\x14\n" +
 	"\x05seals\x18\x02 \x03(\fR\x05seals\x12&\n" +

@@ -10,7 +10,7 @@ enum {
     PATIENCE_MS = 1000,
     LAST_TRY_MS = 2000,
     LOOK_UP_MS = 6000,         /* A resolver gives a dead name server 5 s. */
-    STREAM_PATIENCE_MS = 1200, /* A replica that is in touch with its group says something twice a second. */
+    STREAM_PATIENCE_MS = 1200, /* for a BEAT_MS */
     PROBE_PATIENCE_MS = 4000,  /* Nothing is known of the path yet, and to wait for one endpoint holds up no other. */
     QUIET_LINES = 4,           /* without news, by which a stream has caught up */
     SLOWEST_LINK = 64,         /* bytes a millisecond */
@@ -242,6 +242,7 @@ static bool send_body(struct call *call, const char *body) {
 
 #define SET(option, value) (curl_easy_setopt(attempt->transfer, CURLOPT_##option, value) == CURLE_OK)
     bool ok = attempt->transfer && add_header(attempt, sum_line) && add_header(attempt, "Expect:");
+    ok = ok && add_header(attempt, "Accept:") && add_header(attempt, "Content-Type:");
     ok = ok && add_header(attempt, client->group) && add_header(attempt, client->seal);
     ok = ok && add_header(attempt, client->roster.learns ? known : NULL);
     ok = ok && SET(URL, url) && SET(HTTPHEADER, attempt->headers) && SET(COPYPOSTFIELDS, body);
@@ -382,6 +383,9 @@ static bool silent_too_long(const struct call *call, int64_t now) {
         return false; /* It cannot go elsewhere, so it may as well wait. */
     if (attempt->paused)
         return false;
+    /* Lines that have yet to be taken may have made it current. */
+    if (attempt->current || attempt->taken < attempt->lines_end)
+        now -= call->kind == STREAM ? call->client->heartbeat - BEAT_MS : 0;
     if (attempt->quiet_lines >= QUIET_LINES) /* Lines now come on time, however slow the path. */
         return now - attempt->heard >= STREAM_PATIENCE_MS;
     int64_t at_first = call->kind == STREAM  ? STREAM_PATIENCE_MS
@@ -389,6 +393,19 @@ static bool silent_too_long(const struct call *call, int64_t now) {
                                              : PATIENCE_MS;
     int64_t apart = attempt->sent ? asked_wait(call) : time_to_look_up(attempt);
     return now - attempt->heard >= khi_patience(call, at_first + attempt->length / SLOWEST_LINK) + apart;
+}
+
+/* The watches that have heard nothing from that replica meanwhile should not wait for their next heartbeat. */
+static void meet_silence(struct call *call) {
+    size_t endpoint = call->attempt.endpoint;
+    int64_t since = call->attempt.began;
+    fail_attempt(call, SILENT, "timed out");
+    for (struct call *other = call->client->calls; call->kind != STREAM && other; other = other->next) {
+        const struct attempt *attempt = &other->attempt;
+        if (attempt->transfer && attempt->current && !attempt->paused && attempt->endpoint == endpoint &&
+            attempt->heard < since)
+            fail_attempt(other, LOST, "a call has timed out");
+    }
 }
 
 /* A client that is shut out learns so after it has sent. With too little time left, it could end a write in doubt. */
@@ -424,7 +441,7 @@ void khi_drive_calls(kh_client *client, int wait_ms) {
 
     for (struct call *call = client->calls; call; call = call->next) {
         if (call->attempt.transfer && (now >= call->deadline || silent_too_long(call, now)))
-            fail_attempt(call, SILENT, "timed out");
+            meet_silence(call);
         if (call->state == RUNNING && has_had_its_last_try(call, now))
             khi_give_up(call, call->shut_out.refusal, call->shut_out.message);
         else if (call->state == RUNNING && now >= call->deadline)

@@ -6,7 +6,7 @@
 #include "internal.h"
 
 /* Timers are looked at so often, which is a small share of the margin that the shortest lease has. */
-enum { TICK_MS = 20, DEFAULT_TIMEOUT_MS = 10000 };
+enum { TICK_MS = 20, DEFAULT_TIMEOUT_MS = 10000, DEFAULT_HEARTBEAT_MS = 5000, LONGEST_HEARTBEAT_MS = 60000 };
 
 int64_t khi_now(void) {
     struct timespec now;
@@ -118,6 +118,11 @@ static bool configure(kh_client *client, const kh_config *config, char *error) {
     bool given = config->endpoints != NULL;
     client->timeout = config->timeout_ms > 0 ? config->timeout_ms : DEFAULT_TIMEOUT_MS;
     client->last_wait = KH_FOREVER;
+    client->heartbeat = config->heartbeat_ms ? config->heartbeat_ms : DEFAULT_HEARTBEAT_MS;
+    if (client->heartbeat < BEAT_MS || client->heartbeat > LONGEST_HEARTBEAT_MS) {
+        snprintf(error, KH_ERROR_SIZE, "heartbeat_ms must be from 500 to 60,000");
+        return false;
+    }
     if (!khi_take_files(client, config, error) ||
         !khi_take_endpoints(client, given ? config->endpoints : getenv("KEELHAUL_ENDPOINTS"), error) ||
         !khi_take_group(client, given || config->group ? config->group : getenv("KEELHAUL_GROUP"), error))

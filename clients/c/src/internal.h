@@ -24,6 +24,9 @@
 /* Above any that a group takes, and small enough that a replica reads the request before it says so. */
 enum { MAX_VALUE = 2 << 20 };
 
+/* A replica says something so often, until a watch is current. */
+enum { BEAT_MS = 500 };
+
 /* What a second copy of a request would do. A stream is harmless too, and has no deadline. A probe asks one endpoint,
  * once, for its group. */
 enum kind { HARMLESS, NUMBERED_WRITE, PLAIN_WRITE, STREAM, PROBE };
@@ -62,6 +65,7 @@ struct attempt {
     bool paused;      /* until the watch has taken more */
     uint64_t lines;
     uint64_t quiet_lines; /* which had no news */
+    bool current;         /* It has had a heartbeat, and from then on hears less. */
     char trouble[CURL_ERROR_SIZE];
 };
 
@@ -128,7 +132,7 @@ struct kh_client {
     struct census *census; /* while one is under way */
     char *ca, *cert, *key, *producer;
     struct producer *producers;
-    int64_t timeout;
+    int64_t timeout, heartbeat;
     unsigned seed;
 
     pid_t process; /* that made the transfers */

@@ -57,6 +57,7 @@ static bool take_line(kh_watcher *watcher, const cJSON *line) {
         return false;
     khi_answered(&watcher->task.call, -1);
     khi_heard_from(&watcher->task.call, line);
+    attempt->current |= khi_is(line, "type", "heartbeat");
     attempt->quiet_lines += watcher->count == 0;
     if (khi_flag(line, "more"))
         return true;
@@ -120,6 +121,7 @@ kh_watcher *kh_watch(kh_client *client, const char *key, const kh_watch_options 
     watcher->task.clear = drop_entries;
     watcher->options = *options;
     cJSON *request = khi_with_text(cJSON_CreateObject(), options->prefix ? "prefix" : "key", key);
+    request = khi_with_signed(request, "heartbeat_ms", client->heartbeat);
     khi_start(&watcher->task.call, client, "watch", khi_with_stamp(request, "after", options->after), STREAM, 0);
     return watcher;
 }

@@ -293,7 +293,7 @@ func (c *call) reply(status int, result members) {
 	h := c.writer.Header()
 	h["Content-Type"] = []string{"application/json"}
 	h["Content-Length"] = []string{strconv.Itoa(len(text))}
-	h[digestHeader] = digest
+	h[digestHeader], h["Date"] = digest, nil
 	c.writer.WriteHeader(status)
 	c.forget()
 	_ = c.tab.Send(c.writer, text) // The client has gone.

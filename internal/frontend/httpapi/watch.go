@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"hash/crc32"
 	"net/http"
+	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
@@ -21,6 +22,8 @@ const (
 	lineBytes, entryBytes = 256 << 10, 96
 	// Each line begins so, with the checksum of the rest in place of the zeros.
 	lineStart, crcOffset = `{"crc":"00000000"`, len(`{"crc":"`)
+	// The broker beats at least every beatMillis. A client may ask to hear less of that.
+	beatMillis, longestBeatMillis = 500, 60_000
 )
 
 // A feed is the reply to a watch.
@@ -34,6 +37,10 @@ type feed struct {
 	reached  stamp
 	checksum uint64
 	lines    int64
+	// A heartbeat is left out within hush of the last line, unless it is the first of its epoch.
+	hush     time.Duration
+	spoke    time.Time
+	beatenIn uint64
 }
 
 func (f *feed) sum() uint64 {
@@ -63,6 +70,9 @@ func watchKeys(c *call) (members, error) {
 		f.reached = in.stamp("after")
 		if f.key, f.end = in.span(0); in.has("after") && f.reached.epoch == 0 {
 			in.complain("after.epoch", "must be at least 1")
+		}
+		if in.has("heartbeat_ms") {
+			f.hush = time.Duration(in.number("heartbeat_ms", beatMillis, longestBeatMillis)-beatMillis) * time.Millisecond
 		}
 		f.checksum = f.sum()
 		return f
@@ -110,7 +120,7 @@ func (f *feed) run() error {
 			case watch.Progress:
 				f.reach(stamp{r.Epoch, uint64(r.NextRevision - 1)})
 				f.tab.Keep(access.Response, func() bool { return r.Verify(0, 0) == nil })
-				err = f.send("heartbeat", 0, nothing)
+				err = f.beat()
 			case watch.Events:
 				if err = f.sendChanges(r); err == pb.Error_ERROR_COMPACTED {
 					return f.explainEnd()
@@ -119,6 +129,15 @@ func (f *feed) run() error {
 		}
 	}
 	return err
+}
+
+// beat needs no checksum for its times. If they are damaged, the client hears too much, or hears nothing and resumes.
+func (f *feed) beat() error {
+	if f.beatenIn == f.reached.epoch && time.Since(f.spoke).Abs() < f.hush && (!f.follows || f.native.Voters(f.known) == "") {
+		return nil
+	}
+	f.beatenIn = f.reached.epoch
+	return f.send("heartbeat", 0, nothing)
 }
 
 // sendState sends the keys as they are, page after page at the revision of the first.
@@ -228,6 +247,7 @@ func (f *feed) explainEnd() error {
 
 // send sends a line of about some size. An error has no stamp, since it may cut a state or a revision short.
 func (f *feed) send(kind string, size int, rest members) error {
+	f.spoke = time.Now()
 	if f.lines++; kind != "error" {
 		rest = f.withNewMembers(rest)
 	}

@@ -215,3 +215,23 @@ func TestStateThatRotsWhileItsClientIsSlowGoesNoFurther(t *testing.T) {
 		}
 	})
 }
+
+func TestAClientChoosesItsHeartbeat(t *testing.T) {
+	play(t, func(s *scene) {
+		s.post("watch", `{"key":"k","heartbeat_ms":499}`).has(`400 `, `"field":"heartbeat_ms"`)
+		s.post("watch", `{"key":"k","heartbeat_ms":60001}`).has(`400 `, `"field":"heartbeat_ms"`)
+		w, began := s.watch(`{"key":"k","heartbeat_ms":5000}`), time.Now()
+		w.next().has(`"type":"state"`)
+		for _, longest := range []time.Duration{time.Second / 2, 5 * time.Second, 5 * time.Second} {
+			w.next().has(`"type":"heartbeat"`)
+			if silence := time.Since(began); silence > longest || silence < longest-time.Second/2 {
+				t.Errorf("a silence of %v, want up to %v", silence, longest)
+			}
+			began = time.Now()
+		}
+		s.post("put", `{"key":"k","value":"v"}`)
+		if w.next().has(`"type":"change"`); time.Since(began) > time.Second/2 {
+			t.Errorf("a change waited for %v", time.Since(began))
+		}
+	})
+}

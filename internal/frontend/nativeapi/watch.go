@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -26,6 +27,15 @@ type watching struct {
 	sent uint64
 	// manifest is that whose voters the client has been told.
 	manifest int
+	// spoke is the time of the last reply, and responded that of the last response, which was of an epoch.
+	spoke, responded time.Time
+	epoch            uint64
+}
+
+// isHushed reports whether the client has asked for a longer silence than there has been since a time.
+func (w *watching) isHushed(since time.Time) bool {
+	asked := min(time.Duration(w.call.Load().GetHeartbeatMs())*time.Millisecond, time.Minute)
+	return time.Since(since).Abs() < asked-time.Second
 }
 
 func (s *Service) openWatch(call *rpc.Call) rpc.Handler {
@@ -49,7 +59,7 @@ func (w *watching) Serve(stream *watch.Stream, decode func(any) error) error {
 		return err
 	}
 	wanted, code := historyRequest(call.Wrapped)
-	w.call.Store(&pb.Call{Id: call.Id, Wrapped: bytes.Clone(call.Wrapped[max(len(call.Wrapped)-pb.ChecksumSize, 0):])})
+	w.call.Store(&pb.Call{Id: call.Id, HeartbeatMs: call.HeartbeatMs, Wrapped: bytes.Clone(call.Wrapped[max(len(call.Wrapped)-pb.ChecksumSize, 0):])})
 	if code != pb.Error_ERROR_NONE {
 		return refusal{code}
 	}
@@ -66,6 +76,10 @@ func (w *watching) Append(buffer []byte, r *watch.Response, _ int) (message []by
 	if errors.Is(r.Reason, watch.ErrTooManyWatches) {
 		return nil, 0, nil, status.Error(codes.ResourceExhausted, r.Reason.Error())
 	}
+	if r.Kind == watch.Progress && r.Epoch == w.epoch && w.isHushed(w.responded) {
+		return nil, 0, nil, nil
+	}
+	w.responded, w.epoch = time.Now(), r.Epoch
 	response := responseOf(r)
 	reply := w.wrap(response)
 	// The check comes second, so that no damage gets a fresh checksum.
@@ -82,7 +96,7 @@ func (w *watching) Header() metadata.MD { return w.service.groupHeaders() }
 
 // SignOfLife lets a client tell a quiet range from a paused replica.
 func (w *watching) SignOfLife(buffer []byte) (message []byte) {
-	if call := w.call.Load(); call != nil {
+	if call := w.call.Load(); call != nil && !w.isHushed(w.spoke) {
 		message, _ = w.appendReply(buffer, &pb.Reply{Id: call.Id, Responses: w.sent})
 	}
 	return message
@@ -117,6 +131,7 @@ func (w *watching) wrap(response *pb.Response) *pb.Reply {
 }
 
 func (w *watching) appendReply(buffer []byte, reply *pb.Reply) ([]byte, error) {
+	w.spoke = time.Now()
 	reply.Voters = newVoters(w.service.backend, &w.manifest)
 	return grpccodec.Append(buffer, reply)
 }

@@ -53,6 +53,7 @@ class Client:
         only_endpoints: bool = False,
         producer: str | None = None,
         timeout: float = 10,
+        heartbeat: float = 5,
         on_epoch: Callable[[EpochChange], object] | None = None,
     ) -> None:
         """Make a client, which connects when it is first used.
@@ -72,6 +73,8 @@ class Client:
                 that a client outlives its first replicas. See journal/clients/clients-follow-their-group.md.
             producer: The name under which the group remembers this controller's latest sequence.
             timeout: Seconds after which a call gives up.
+            heartbeat: Seconds, from 0.5 to 60, for which a quiet watch hears nothing. It leaves a replica that hangs
+                0.7 s after that, or as soon as a call finds it silent.
             on_epoch: Called shortly after the first reply from a new epoch. It may use the client.
         """
         if endpoints is None:
@@ -84,7 +87,7 @@ class Client:
             members_file = members_file or os.environ.get("KEELHAUL_MEMBERS_FILE")
         credentials = Credentials(ca or None, cert or None, key or None)
         file = Path(members_file).absolute() if members_file else None
-        self._transport = Transport(endpoints, group or "", credentials, timeout, file, only_endpoints)
+        self._transport = Transport(endpoints, group or "", credentials, timeout, heartbeat, file, only_endpoints)
         self._producer = producer
         self._sequences: dict[str, _Sequences] = {}
         self._announcer = Announcer(self._transport, on_epoch) if on_epoch else None

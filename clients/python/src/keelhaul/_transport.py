@@ -11,11 +11,12 @@ import re
 import selectors
 import socket
 import ssl
+import sys
 import threading
 import weakref
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent import futures
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from http.client import HTTPConnection, HTTPException, HTTPResponse
 from pathlib import Path
 
@@ -62,7 +63,7 @@ class Request:
         self.path = f"/keelhaul/v1/{name}"
         self.seen = seen
         self.on_old_connection = False
-        self.body = json.dumps(fields | stamp_field("seen", seen)).encode()
+        self.body = json.dumps(fields | stamp_field("seen", seen), separators=(",", ":")).encode()
         self.digest = hashlib.sha256(self.body).digest()
         if len(self.body) > MAX_REQUEST:
             raise Refused("too_large", f"the request has over {MAX_REQUEST} bytes")
@@ -75,12 +76,18 @@ class Transport(Inheritable):
         group: str,
         credentials: Credentials,
         timeout: float,
+        heartbeat: float,
         members_file: Path | None,
         only_endpoints: bool,
     ) -> None:
         addresses = addresses_of(endpoints)
         if not addresses or not timeout > 0:
             raise ValueError("a client needs an endpoint, and a timeout above zero")
+        if not 0.5 <= heartbeat <= 60:
+            raise ValueError("heartbeat must be from 0.5 to 60 seconds")
+        self.heartbeat = heartbeat
+        # The watches that are current, each with its replica and the time of its last line.
+        self.listening: dict[socket.socket, tuple[str, float]] = {}
         group = group_of(group.strip()) if group.strip() else ""
         self._roster = Roster(addresses, group, None if only_endpoints else members_file)
         self._learns = not only_endpoints
@@ -105,6 +112,7 @@ class Transport(Inheritable):
 
     def _part_from_parent(self) -> list[Callable[[], None]]:
         self.closed, self.news = event_like(self.closed), threading.Condition()
+        self.listening = {}
         while self._idle:
             self._idle.pop().close()
         # A watch may still use or close the others, when their numbers have become those of the program's files.
@@ -138,9 +146,22 @@ class Transport(Inheritable):
                 while self._idle:
                     self._idle.pop().close()
 
+    def _wake_watches(self, doubted: Callable[[str, float], bool]) -> None:
+        """End the streams that should not wait for their next heartbeat."""
+        with self.news:
+            for link, last_line in self.listening.items():
+                if doubted(*last_line):
+                    with suppress(OSError):
+                        socket.socket.shutdown(link, socket.SHUT_RDWR)  # TLS's own is for the thread that reads.
+
+    def _met_silence(self, address: str, since: float) -> None:
+        self.leave(address)
+        self._wake_watches(lambda at, heard: at == address and heard < since)
+
     def close(self) -> None:
         with self.news:
             self.closed.set()
+            self._wake_watches(lambda at, heard: True)
             self.leave(self.home)
             self.news.notify_all()
 
@@ -179,6 +200,8 @@ class Transport(Inheritable):
                     self._release(address, connection, sound=isinstance(trouble, Busy))
                 in_doubt |= sent is not None and kind is not Kind.HARMLESS and not isinstance(trouble, Declined)
                 spent = isinstance(trouble, Busy) and name not in INSISTENT_CALLS and not self.pace.may_repeat()
+                if isinstance(trouble, TimeoutError):
+                    self._met_silence(address, began)
                 route.failed(address, trouble, 0 if spent else deadline - now())
                 if spent or (in_doubt and kind is Kind.PLAIN_WRITE):
                     break
@@ -281,7 +304,11 @@ class Transport(Inheritable):
             self._used.add(link)
         try:
             try:
-                connection.request("POST", request.path, request.body, headers)
+                connection.putrequest("POST", request.path, skip_accept_encoding=True)
+                for name, value in (headers | {"Content-Length": str(len(request.body))}).items():
+                    connection.putheader(name, value)
+                with _in_one_packet(link):
+                    connection.endheaders(request.body)
             except (ConnectionError, ssl.SSLError):
                 link.recv(1)  # which raises the alert, if the replica sent one before it hung up
                 raise
@@ -365,6 +392,16 @@ def _open(connection: HTTPConnection, longest: float | None) -> None:
         opened.add_done_callback(lambda _: connection.close())
         raise TimeoutError("timed out")
     opened.result()
+
+
+@contextmanager
+def _in_one_packet(link: socket.socket) -> Iterator[None]:
+    """http.client sends the head and the body apart, which costs two more packets."""
+    if sys.platform == "linux":
+        link.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+    yield
+    if sys.platform == "linux":
+        link.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
 
 
 def _hung_up(idle: HTTPConnection) -> bool:

@@ -3,7 +3,8 @@
 import itertools
 import zlib
 from collections.abc import Callable, Generator, Iterator
-from contextlib import closing
+from contextlib import closing, contextmanager, nullcontext
+from socket import socket as Socket
 
 from ._background import now
 from ._errors import Unavailable
@@ -11,7 +12,7 @@ from ._route import TROUBLES, Damaged, Declined, Route, ShutOut
 from ._transport import Request, Transport, parsed, refusal_of
 from ._values import Change, Json, Stamp, entry_of, key_of, stamp_field, stamp_of
 
-SILENCE = 1.2  # seconds; a replica that is in touch with its group says something twice a second
+BEAT, SILENCE = 0.5, 1.2  # seconds; a replica says something at each beat, until a watch is current and hears less
 QUIET = 4  # lines without news, by which a stream has caught up. Lines then come on time, however slow the path.
 MAX_LINE = 16 << 20
 
@@ -20,6 +21,7 @@ def watch(
     transport: Transport, span: Json, after: Stamp, stopped: Callable[[], bool] = lambda: False
 ) -> Generator[Change, None, None]:
     route = Route(transport)
+    span = span | {"heartbeat_ms": str(int(1000 * transport.heartbeat))}
     while not stopped() and not transport.closed.is_set():
         if route.refusal and route.refusal_has_lasted:
             raise route.refusal
@@ -65,12 +67,28 @@ def _lines(transport: Transport, route: Route, address: str, request: Request) -
         if response.status != 200:
             refusal = refusal_of(transport.receive(request, response, now() + transport.timeout))
             raise ShutOut(refusal.code, refusal.args[1]) if refusal.code == "revoked" else refusal
-        quiet = 0
+        quiet, current = 0, False
         for number in itertools.count(1):
-            socket.settimeout(SILENCE if quiet >= QUIET else route.patience(SILENCE))
-            text = response.readline(MAX_LINE).removesuffix(b"\n")
+            hush = transport.heartbeat - BEAT if current else 0
+            socket.settimeout(hush + (SILENCE if quiet >= QUIET else route.patience(SILENCE)))
+            with _listening(transport, socket, address) if current else nullcontext():
+                text = response.readline(MAX_LINE).removesuffix(b"\n")
             head, _, rest = text.partition(b",")
             if head != b'{"crc":"%08x"' % zlib.crc32(rest) or (line := parsed(text))["n"] != str(number):
                 raise Damaged("a line of the watch is damaged or missing")
             quiet += not line.get("entries") and not line.get("events")
+            current |= line["type"] == "heartbeat"
             yield line
+
+
+@contextmanager
+def _listening(transport: Transport, link: Socket, address: str) -> Iterator[None]:
+    with transport.news:
+        if transport.closed.is_set():
+            raise Declined("the client is closed")
+        transport.listening[link] = address, now()
+    try:
+        yield
+    finally:
+        with transport.news:
+            transport.listening.pop(link, None)

@@ -52,6 +52,7 @@ func main() {
 		log.Fatal(err)
 	}
 	config.Timeout = time.Duration(number(os.Args[2])) * time.Millisecond
+	config.Heartbeat = time.Duration(number(os.Getenv("HEARTBEAT_MS"))) * time.Millisecond
 	config.OnEpoch = func(change *client.EpochChange) {
 		fmt.Println("! epoch", choose(change.MayHaveLost(d.key, d.written), "lost", "kept"))
 	}

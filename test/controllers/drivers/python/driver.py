@@ -31,7 +31,8 @@ def named(leader):
 
 class Driver:
     def __init__(self, producer, timeout_ms):
-        self.kh = keelhaul.Client(producer=producer, timeout=int(timeout_ms) / 1000, on_epoch=self.on_epoch)
+        chosen = {"heartbeat": int(os.environ["HEARTBEAT_MS"]) / 1000} if "HEARTBEAT_MS" in os.environ else {}
+        self.kh = keelhaul.Client(producer=producer, timeout=int(timeout_ms) / 1000, on_epoch=self.on_epoch, **chosen)
         self.held = self.follower = self.producer = None
         self.written = "", keelhaul.Stamp()
 
