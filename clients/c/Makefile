@@ -1,5 +1,5 @@
 # make [install] [PREFIX=/usr/local] [DESTDIR=] [BUILD=build] [CC=cc] [PKG_CONFIG=pkg-config]
-VERSION := 0.1.0
+VERSION := 0.2.0
 SONAME := libkeelhaul.so.2
 REQUIRES := libcurl >= 7.87, libcjson, libcrypto, zlib
 
