@@ -13,8 +13,9 @@ import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
 
-// latecomers is by how much an endpoint may be slower than the first, and still count.
-const latecomers = 500 * time.Millisecond
+// latecomers is by how much an endpoint may be slower than the first, and still count. If those that have
+// answered disagree, it may take umpires longer, since only it can spare the calls a refusal.
+const latecomers, umpires = 500 * time.Millisecond, 3 * time.Second
 
 // parseGroup returns an id as replicas write it, or "" for none.
 func parseGroup(text string) (string, error) {
@@ -83,7 +84,7 @@ func (c *Client) findGroup(ctx context.Context, first answer, took time.Duration
 		return context.Cause(ctx)
 	}
 	c.mutex.Lock()
-	known, patience := c.witness.group != "", took+latecomers
+	known, patience := c.witness.group != "", took+umpires
 	if call := c.calls.oldest; call != nil {
 		patience = min(patience, time.Until(call.end())/2)
 	}
@@ -92,7 +93,7 @@ func (c *Client) findGroup(ctx context.Context, first answer, took time.Duration
 	}
 	s := census{c.config.Endpoints, []answer{first}}
 	if s.winner() == "" {
-		c.askOthers(&s, patience)
+		c.askOthers(&s, took+latecomers, patience)
 	}
 	group, err := s.verdict()
 	c.mutex.Lock()
@@ -106,7 +107,7 @@ func (c *Client) findGroup(ctx context.Context, first answer, took time.Duration
 	return err
 }
 
-func (c *Client) askOthers(s *census, patience time.Duration) {
+func (c *Client) askOthers(s *census, inAgreement, patience time.Duration) {
 	ctx, cancel := context.WithTimeout(c.life, patience)
 	defer cancel()
 	answers := make(chan answer, len(s.endpoints))
@@ -115,9 +116,17 @@ func (c *Client) askOthers(s *census, patience time.Duration) {
 			c.goroutines.Go(func() { answers <- c.askForGroup(ctx, address) })
 		}
 	}
-	for left := len(s.endpoints) - 1; left > 0 && s.winner() == ""; left-- {
-		if one := <-answers; one.group != "" {
-			s.answers = append(s.answers, one)
+	cutOff := time.After(inAgreement)
+	for left := len(s.endpoints) - 1; left > 0 && s.winner() == ""; {
+		select {
+		case one := <-answers:
+			if left--; one.group != "" {
+				s.answers = append(s.answers, one)
+			}
+		case <-cutOff:
+			if _, err := s.verdict(); err == nil {
+				return
+			}
 		}
 	}
 }

@@ -64,3 +64,26 @@ func TestEndpointsThatDisagreeEndCallsAndWatches(t *testing.T) {
 		}
 	})
 }
+
+func TestALateEndpointSettlesADisagreement(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, ours *nativetest.Group) {
+		theirs := nativetest.StartInMemory(1)
+		t.Cleanup(theirs.Close)
+		for range 3 { // The clients of a process begin at each endpoint in turn.
+			c := connect(t, ours, func(config *Config) {
+				config.Endpoints = []string{"quick:1", "late:1", "stranger:1"}
+				config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+					if address == "stranger:1" {
+						return theirs.Dial(ctx, theirs.Endpoints()[0])
+					} else if address == "late:1" && sleep(ctx, 2*time.Second) != nil {
+						return nil, ctx.Err()
+					}
+					return ours.Dial(ctx, ours.Endpoints()[0])
+				}
+			})
+			if do(t, c, Put("k", nil)); theirs.Submitted() > 0 {
+				t.Fatal("it joined the stranger")
+			}
+		}
+	})
+}

@@ -7,6 +7,7 @@ enum {
     MAX_ADDRESS = 300,
     HEAD_START_MS = 1000, /* for which only home is asked */
     LATECOMERS_MS = 500,  /* by which an endpoint may be slower than the first, and still count */
+    UMPIRES_MS = 3000, /* the same if those that have answered disagree, since only it can spare the calls a refusal */
 };
 
 /* ---- The list ---- */
@@ -80,7 +81,7 @@ struct probe {
 };
 
 struct census {
-    int64_t began, cut_off;
+    int64_t began, first_answer;
     struct probe probes[]; /* by endpoint */
 };
 
@@ -172,9 +173,10 @@ static bool count(kh_client *client, const struct call *waiting, int64_t now) {
     for (size_t i = 0; i < client->endpoints; i++)
         if (all || i == client->home)
             ask(client, i, waiting);
-    if (first && census->cut_off == KH_FOREVER)
-        census->cut_off = now + khi_min(now - census->began + LATECOMERS_MS, (waiting->deadline - now) / 2);
-    if (ended < client->endpoints && now < census->cut_off)
+    int64_t since = census->first_answer = first ? khi_min(census->first_answer, now) : KH_FOREVER;
+    int64_t late = dissenter ? UMPIRES_MS : LATECOMERS_MS;
+    if (ended < client->endpoints &&
+        (!first || now - since < khi_min(since - census->began + late, (waiting->deadline - since) / 2)))
         return false;
     if (dissenter)
         refuse_calls(client, first, dissenter);
@@ -196,7 +198,7 @@ bool khi_find_group(kh_client *client) {
     if (waiting && !client->census &&
         (client->census = calloc(1, sizeof(struct census) + client->endpoints * sizeof(struct probe)))) {
         client->census->began = now;
-        client->census->cut_off = KH_FOREVER;
+        client->census->first_answer = KH_FOREVER;
     }
     if (waiting && client->census && count(client, waiting, now))
         khi_end_census(client);

@@ -14,6 +14,7 @@ from ._route import TROUBLES
 SEPARATORS = re.compile("[, \t\r\n\u00a0\ufeff]+")
 HEAD_START = 1  # seconds for which only home is asked
 LATECOMERS = 0.5  # seconds by which an endpoint may be slower than the first, and still count
+UMPIRES = 3  # the same if those that have answered disagree, since only it can spare the call a refusal
 
 
 def addresses_of(endpoints: str | Sequence[str]) -> list[str]:
@@ -70,10 +71,14 @@ class Census:
         for address in self._addresses:
             if address != home:
                 start(self._report, address)
-        cut_off = math.inf
+        first = math.inf  # the time of the first answer
         while not (group := self._count()) and len(self.answers | self.troubles) < len(self._addresses):
-            if self.answers and cut_off == math.inf:
-                cut_off = now() + min(now() - began + LATECOMERS, (deadline - now()) / 2)
+            cut_off = deadline
+            if groups := {answer.group for answer in self.answers.values()}:
+                first = min(first, now())
+                cut_off = first + min(
+                    first - began + (UMPIRES if len(groups) > 1 else LATECOMERS), (deadline - first) / 2
+                )
             if not wait(self._news, min(cut_off, deadline) - now()):
                 break
         named = {answer.group: address for address, answer in self.answers.items()}
