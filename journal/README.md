@@ -180,6 +180,9 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [The group keeps each producer's latest write, in a pool that fits a backup's last page](clients/keep-each-producers-latest-write.md) | A bound on the pool made a backup under load trivial. Stock clients name a producer by a comparison. |
 | [An audited write is turned down, and sent again with a name and a time](clients/label-a-write-only-when-the-state-asks.md) | No replica needs a copy of the audited prefixes, and other writes pay nothing. `top` counts only while somebody asks. |
 | [The clients for Python and C are thin, pass Go's cases, and date a value only by a read](clients/three-clients-pass-one-set-of-cases.md) | A heartbeat can wait in a buffer, so it dates nothing. libcurl repeats a POST by itself. |
+| [A transaction asks for 1,000 operations by a flag that no earlier log can hold](clients/many-keys-change-by-a-flag-that-no-old-log-has.md) | A higher limit would have replayed old refusals as successes. Also: who leads. |
+| [A client shows the checksum of the members that it knows](clients/clients-follow-their-group.md) | Learnt addresses may be useless, and given ones dead for good. |
+| [An idle watch hears one heartbeat in five seconds](clients/an-idle-device-hears-less.md) | Half the traffic went. A renewal over HTTP is still twice what the target allows. |
 | [Keelhaul's own API is also served as plain HTTP and JSON, on net/http](clients/an-api-for-curl.md) | A heartbeat is of use only if every silence is a failure, and three were not. A write costs 1.5 times gRPC's, and a read a little over twice. |
 | [Each hold of a Lock has its own key](clients/each-hold-of-a-lock-has-its-own-key.md) | The server chooses what an Unlock names, so a late one can be made harmless. |
 | [A stale key in a lock's queue is created anew, and never just deleted](clients/a-stale-key-is-created-anew.md) | Our own deletion gave a lock two holders. Exclusion comes before a rising token. |

@@ -69,7 +69,7 @@ func changesIn(text []byte) (op client.Op, _ error) {
 	var changes map[string]jsontext.Value
 	switch err := json.Unmarshal(text, &changes); {
 	case err != nil:
-		return op, fmt.Errorf("the changes must be one JSON object in UTF-8, with each key once: %.300v", err)
+		return op, fmt.Errorf("the changes must be one JSON object in UTF-8, with each key once: %.300s", err.Error())
 	case len(changes) == 0:
 		return op, errors.New("the changes name no key")
 	case len(changes) > pb.MaxLongTxnOps:
