@@ -37,6 +37,12 @@ and neither `http.client` nor libcurl over HTTP/1.1 is made to read a reply whil
 
 ## A replica that hangs
 
-Seconds from stopping the watch's replica, just after a heartbeat, and putting the key elsewhere, until the change came. Three runs each.
+Seconds from stopping the watch's replica, and putting the key elsewhere, until the change came. Three runs each.
 
-@HANG@
+| | Python | C |
+| --- | --- | --- |
+| heartbeat of 0.5 s, as before | 0.9, 0.9, 1.0 | 1.1, 1.0, 1.1 |
+| 5 s | 5.1, 5.0, 5.0 | 5.1, 5.2, 5.2 |
+| 5 s, with a lease of 10 s | 3.6, 3.6, 3.6 | 3.7, 3.6, 3.7 |
+
+The stop came up to 0.7 s after the heartbeat and the grant, so the worst case is that much longer.
