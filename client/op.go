@@ -147,7 +147,7 @@ func If(conditions ...Condition) Op {
 // Txn is a transaction without conditions.
 func Txn(ops ...Op) Op { return If().Then(ops...) }
 
-// PutMany writes some keys and deletes others, up to 1,000 in all, at one index. It is a transaction that gives no
+// PutMany writes some keys and deletes others, from 1 to 1,000 in all, at one index. It is a transaction that gives no
 // [Result.Results], so that [Op.Once] suits it at any length.
 func PutMany(values map[string][]byte, deletions ...string) Op {
 	var steps []Op
@@ -156,6 +156,9 @@ func PutMany(values map[string][]byte, deletions ...string) Op {
 	}
 	for _, key := range slices.Sorted(slices.Values(deletions)) {
 		steps = append(steps, Delete(key))
+	}
+	if steps == nil {
+		return Op{}
 	}
 	op := Txn(steps...)
 	op.terse = true

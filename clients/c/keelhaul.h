@@ -165,7 +165,7 @@ typedef struct {
     uint64_t modified;
 } kh_step;
 
-/* Writes some keys and deletes others, up to 1,000 in all, at one index. A watch gets them as one change. */
+/* Writes some keys and deletes others, from 1 to 1,000 in all, at one index. A watch gets them as one change. */
 kh_status kh_put_many(kh_client *client, const kh_step *steps, size_t count, const kh_options *options,
                       kh_result *result);
 

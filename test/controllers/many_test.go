@@ -44,6 +44,7 @@ func TestSeveralKeysChangeAtOnce(t *testing.T) {
 		c.want("many w/c=3,w/a,w/b@0", "no")
 		c.want("many w/c=3,w/a,w/b@"+c.ask("modified w/b"), "ok")
 		c.hears("change w/c=3 w/a")
+		c.want("many ,", "refused invalid")
 		c.want("many w/c=4,w/c", "refused invalid")
 		c.want("many "+setpoints(1000, "a")+",w/c", "refused too_large")
 		c.want("many "+setpoints(2, strings.Repeat("x", 800<<10)), "refused too_large")

@@ -54,6 +54,9 @@ func TestACallLeavesAReplicaThatSlowsDownAndThenHangs(t *testing.T) {
 
 func TestAQuietWatchForgetsASlowSpell(t *testing.T) {
 	play(t, func(s *scene, c *driver) {
+		if s.language != "go" {
+			c = s.drive(append(s.environment("client", s.network.endpoints), "HEARTBEAT_MS=500"), patience)
+		}
 		c.want("watch k", "ok")
 		c.hears("snapshot")
 		s.slowSpell(c, func(p packet) bool { return bytes.Contains(p.bytes, []byte(`"found"`)) })

@@ -165,7 +165,7 @@ class Client:
         producer: str | None = None,
         fence: Lock | None = None,
     ) -> Result:
-        """Write some keys and delete others, up to 1,000 in all, at one index. A watch gets them as one change.
+        """Write some keys and delete others, from 1 to 1,000 in all, at one index. A watch gets one change.
 
         Nothing changes unless each key of `if_modified` still has that `Entry.modified`. See `Result.succeeded`.
         """

@@ -81,7 +81,7 @@ func outcome(answer any, err error) any {
 	}
 	if errors.Is(err, client.ErrTooManyOps) {
 		return "refused too_large"
-	} else if errors.Is(err, pb.Error_ERROR_DUPLICATE_KEY) {
+	} else if errors.Is(err, pb.Error_ERROR_DUPLICATE_KEY) || errors.Is(err, pb.Error_ERROR_MALFORMED) {
 		return "refused invalid"
 	}
 	return choose(errors.Is(err, client.ErrUnavailable), "unavailable", err.Error())
@@ -169,7 +169,7 @@ func (d *driver) write(op client.Op, word, options []string) (string, error) {
 
 func many(steps string) client.Op {
 	values, deletions, conditions := map[string][]byte{}, []string(nil), []client.Condition(nil)
-	for step := range strings.SplitSeq(steps, ",") {
+	for step := range strings.FieldsFuncSeq(steps, func(r rune) bool { return r == ',' }) {
 		if key, value, ok := strings.Cut(step, "="); ok {
 			values[key] = unescape(value)
 		} else if key, index, ok := strings.Cut(step, "@"); ok {
