@@ -157,7 +157,9 @@ func (g *gateway) tick(progress func(needs uint64)) {
 	}
 }
 
-func (g *gateway) memory() worker.Memory { return worker.Memory{Held: g.access.Held().Passing} }
+func (g *gateway) memory() worker.Memory {
+	return worker.Memory{Held: g.access.Held().Passing, Roomy: true}
+}
 
 // review reads the keys again, checks that the settings in memory are unchanged, and logs each outage.
 func (g *gateway) review(ctx context.Context) error {

@@ -71,8 +71,8 @@ func (h heapFigures) leastLimit() int64 {
 // limit is for the runtime. The percentage suits the heap as it was last measured. If a burst makes the live heap ten
 // times larger, the limit keeps the garbage from growing tenfold too. Memory that clients hold leaves less room for garbage.
 func (h heapFigures) limit(other Memory) int64 {
-	state, held := min(other.State, MaxState), min(max(other.Held, 0), headroom*3/4)
-	usual := int64(h.taken()+max((h.marked+h.scanned)/2, headroomWith(state))+headroom/2) - held
+	live, state, held := h.marked+h.scanned, min(other.State, MaxState), min(max(other.Held, 0), headroom*3/4)
+	usual := int64(h.taken()+max(live/2, other.garbage(live))+headroom/2) - held
 	if state == 0 {
 		return usual
 	}
@@ -86,6 +86,16 @@ type Memory struct {
 	State, Mapped uint64
 	// Held is the bytes of clients' requests and replies.
 	Held int64
+	// Roomy is for a gateway, whose heap is its connections. Each collection scans them all, and no state needs the memory.
+	Roomy bool
+}
+
+// garbage is how far a heap with so much that is live may grow between collections.
+func (m Memory) garbage(live uint64) uint64 {
+	if m.Roomy {
+		return min(max(live, headroom), 5*headroom)
+	}
+	return headroomWith(min(m.State, MaxState))
 }
 
 // PaceCollector keeps adjusting the garbage collector's percentage and limit, and tells the
@@ -110,7 +120,7 @@ func PaceCollector(ctx context.Context, memory func() Memory, needs *Peak) error
 		}
 		other := memory()
 		live, state := heap.marked+heap.scanned, min(other.State, MaxState)
-		garbage := headroomWith(state)
+		garbage := other.garbage(live)
 		needs.Raise(live+max(live, garbage)+heap.stacks, MaxHeap)
 		if heap.goal > UsualHeap { // the indexes of a large state, which are read at random
 			pages.ExtendHugePages(int(min(heap.goal*9/8, headroom+garbage+state/8)))
