@@ -171,6 +171,7 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | decision | what we found |
 | --- | --- |
 | [A gateway is the replica's own front end, over one link to one replica](clients/a-gateway-is-a-front-end-with-no-replica.md) | Clients that never connect again never show their seals, so the gateway must. |
+| [A gateway answers no renewal by itself, so a long outage is a wave of handshakes](clients/a-gateway-answers-no-renewal-by-itself.md) | A client that waits 5 s leaves, whatever is kept open for it. |
 | [A far gateway keeps a second link warm](clients/a-far-gateway-keeps-a-link-warm.md) | Over 600 ms, no controller of 200 connects again when its replica stops. 80 did. |
 | [gRPC and JSON share one client port, sorted by a peek at the socket](clients/grpc-and-json-share-one-port.md) | Sharing costs gRPC nothing. Comparing with etcd found bugs in both systems. |
 | [One number covers every way in which a watcher can fall behind](clients/one-number-tracks-a-lagging-watcher.md) | There are four ways to fall behind, and one way to catch up. |
