@@ -143,7 +143,7 @@ func newCommand(c config, ready func()) *cobra.Command {
 func (o *options) bind(c *config, f *pflag.FlagSet) {
 	f.SortFlags = false
 	f.StringSliceVar(&o.endpoints, "endpoints", []string{"127.0.0.1:2379"}, "the replicas' client addresses; list them all, to spread the load")
-	f.StringVar(&c.API, "api", "etcd", "etcd, or keelhaul for Keelhaul's own client")
+	f.StringVar(&c.API, "api", "etcd", "etcd, clientv3 for etcd's real client, or keelhaul for Keelhaul's own")
 	f.StringVar(&o.prefix, "prefix", "bench/", "where the keys go")
 	f.StringArrayVar(&o.regions, "region", nil, "`PREFIX=ENDPOINT,...` of one of several groups; each gets the whole size and rate")
 	f.IntVar(&c.Connections, "connections", 0, "connections, spread over the endpoints (default 1000, or 18 with --api keelhaul)")

@@ -47,8 +47,8 @@ type config struct {
 func (c config) validate() error {
 	_, known := mixes[c.Mix]
 	switch {
-	case c.API != "etcd" && c.API != "keelhaul":
-		return fmt.Errorf("--api is etcd or keelhaul, not %q", c.API)
+	case c.API != "etcd" && c.API != "clientv3" && c.API != "keelhaul":
+		return fmt.Errorf("--api is etcd, clientv3 or keelhaul, not %q", c.API)
 	case !known:
 		return fmt.Errorf("--mix is grid, writes, reads or fleet, not %q", c.Mix)
 	case c.Shard < 1 || c.Shard > c.Shards:

@@ -43,7 +43,7 @@ func invoke[Reply any](ctx context.Context, d etcdDriver, controller int, method
 func unary[Reply any](method string, request proto.Message) func(context.Context, *connection) (*Reply, error) {
 	return func(ctx context.Context, c *connection) (*Reply, error) {
 		reply := new(Reply)
-		return reply, c.Invoke(ctx, method, request, any(reply).(proto.Message))
+		return reply, c.ask(ctx, method, request, any(reply).(proto.Message))
 	}
 }
 

@@ -54,7 +54,7 @@ func serveKeelhaul(t *testing.T, group backend.Backend) (address string) {
 // The client port needs real sockets, and so real time. But an open loop that does not give up
 // sends the same number of requests on any machine, and the faults go by that number.
 func TestBothAPIsOfKeelhaul(t *testing.T) {
-	for _, api := range []string{"etcd", "keelhaul"} {
+	for _, api := range []string{"etcd", "clientv3", "keelhaul"} {
 		load := "--api " + api + " --rate 500 --watches 8 --give-up-after 2m "
 		t.Run(api+" in two regions", func(t *testing.T) {
 			t.Parallel()

@@ -21,6 +21,9 @@ type renewals struct {
 }
 
 func (c *connection) renew(ctx context.Context, lease int64) (*pb.LeaseKeepAliveResponse, error) {
+	if c.real != nil {
+		return c.renewOnce(ctx, lease)
+	}
 	r, reply := c.openRenewals(), make(chan *pb.LeaseKeepAliveResponse, 1)
 	r.mutex.Lock()
 	r.waiting[lease] = append(r.waiting[lease], reply)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -32,6 +33,8 @@ type pool struct {
 
 type connection struct {
 	*rawgrpc.Conn
+	// real is nil unless calls go through etcd's own client.
+	real     *clientv3.Client
 	standIn  *connection
 	mutex    sync.Mutex
 	renewals *renewals
@@ -47,6 +50,10 @@ func newPool(c config, endpoints []string, secure []*tls.Config) (*pool, error) 
 	p := &pool{replicas: len(endpoints), homes: make([]atomic.Int32, c.share(c.Controllers)), retryAfter: c.RetryAfter}
 	for i := range secure {
 		p.connections = append(p.connections, newConnection(c, endpoints, i, secure[i]))
+	}
+	if c.API == "clientv3" {
+		p.goHome()
+		return p, p.addRealClients(endpoints, secure)
 	}
 	if c.standIn != nil {
 		if err := p.addStandIns(c, endpoints); err != nil {
@@ -83,7 +90,9 @@ func (p *pool) reconnect() {
 
 func (p *pool) close() {
 	for _, c := range p.all() {
-		c.Close()
+		if c.Close(); c.real != nil {
+			c.real.Close()
+		}
 	}
 }
 
@@ -112,6 +121,10 @@ func call[Reply any](ctx context.Context, p *pool, controller int, send func(con
 }
 
 func callFrom[Reply any](ctx context.Context, p *pool, controller, home int, send func(context.Context, *connection) (Reply, error)) (_ Reply, repeated bool, _ error) {
+	if own := p.connections[p.own(controller)]; own.real != nil {
+		reply, err := send(ctx, own)
+		return reply, false, err
+	}
 	if p.retryAfter == 0 {
 		reply, err := send(ctx, p.connections[home])
 		if status.Code(err) == codes.Unavailable {

@@ -51,6 +51,7 @@ func (r Report) printFigures(out io.Writer) {
 		fmt.Fprintf(table, "%s\t%s\n", name, fmt.Sprintf(format, arguments...))
 	}
 	line("throughput", "%s ops/s", humanize.Comma(int64(r.Throughput+0.5)))
+	r.printPrompt(line)
 	line("longest write stall", "%.0f ms", float64(r.LongestStall))
 	for _, name := range slices.Sorted(maps.Keys(r.Regions)) {
 		line("  in "+name, "%.0f ms", float64(r.Regions[name].LongestStall))

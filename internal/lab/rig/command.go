@@ -85,7 +85,7 @@ func (o *options) bind(f *pflag.FlagSet) {
 	o.window = window{Mix: "grid", Rate: 50_000, WarmUp: 10 * time.Second, Duration: time.Minute}
 	o.window.bind(f)
 	f.StringArrayVar(&o.then, "then", nil, "measure the same group again; `WORDS` may change the scenario and the six flags above, and add some after --")
-	f.StringVar(&o.API, "api", "etcd", "etcd, or keelhaul for Keelhaul's own client")
+	f.StringVar(&o.API, "api", "etcd", "etcd, clientv3 for etcd's real client, or keelhaul for Keelhaul's own")
 	f.StringVar(&o.Size, "size", "2GB", "keys and values to load")
 	f.IntVar(&o.Controllers, "controllers", 0, "controllers, each with a lease (default 20000, or 200000 in a fleet)")
 	f.IntVar(&o.Connections, "connections", 0, "clients' connections (default one for each controller)")

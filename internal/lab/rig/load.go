@@ -41,8 +41,11 @@ func (r *run) preload(ctx context.Context) error {
 
 func (r *run) shards() int {
 	connections := r.Connections
-	if r.API == "keelhaul" {
+	switch r.API {
+	case "keelhaul":
 		connections *= 2 // its client also connects to a second replica
+	case "clientv3":
+		connections *= max(r.Replicas, r.Gateways)
 	}
 	return (connections + bench.ProcessConnections - 1) / bench.ProcessConnections
 }

@@ -50,17 +50,14 @@ type recovery struct {
 	AllHear *float64 `json:"all_hear,omitempty"`
 }
 
-// promptMillis is how long a hasty client waits.
-const promptMillis = 300
-
 func (r *result) addLoad(report bench.Report) {
-	r.Load, r.Prompt = &report, within(report.All, promptMillis)/report.Seconds
+	r.Load, r.Prompt = &report, report.All.Within(bench.PromptMillis)/report.Seconds
 	f := r.Fault
 	if f == nil {
 		return
 	}
 	f.FirstWrite, f.FourFifths = firstWrite(report, f.Ended), fourFifths(report, f.Ended)
-	f.Served, f.Prompt = nearlyAll(report, f.Ended, math.MaxInt32), nearlyAll(report, f.Ended, promptMillis)
+	f.Served, f.Prompt = nearlyAll(report, f.Ended, math.MaxInt32), nearlyAll(report, f.Ended, bench.PromptMillis)
 	if report.Fleet != nil {
 		f.AllBack, f.AllHear = allBack(report.Fleet, f.Ended), allHear(report.Fleet, f)
 	}
@@ -82,7 +79,7 @@ func fourFifths(report bench.Report, after float64) float64 {
 // nearlyAll goes by the requests that fell due in each second, since their number varies by more than 1%.
 func nearlyAll(report bench.Report, after float64, millis int64) float64 {
 	return regained(report, after, func(s bench.Second) bool {
-		return 100*within(s.Waits, millis) >= 99*float64(s.Waits.Answered+s.Waits.Failed)
+		return 100*s.Waits.Within(millis) >= 99*float64(s.Waits.Answered+s.Waits.Failed)
 	})
 }
 
@@ -100,16 +97,6 @@ func regained(report bench.Report, after float64, good func(bench.Second) bool) 
 		return never
 	}
 	return float64(first+1) - after
-}
-
-// within counts the answers that took at most so many milliseconds.
-func within(waits bench.Waits, millis int64) (count float64) {
-	for micros, n := range waits.Buckets {
-		if micros <= 1000*millis {
-			count += float64(n)
-		}
-	}
-	return count
 }
 
 func (r result) operations() float64 { return max(r.Load.Throughput*r.Seconds, 1) }

@@ -116,7 +116,7 @@ func (r result) printRecovery(line printer) {
 	if r.Peak > 0 {
 		renewals := r.Load.Operations["renew"]
 		line("excess", "offered %.2g times the peak of %.0f ops/s; within 300 ms: %.0f%% of the peak, and %.0f%% of renewals; failures took p50 %s p99 %s ms",
-			r.Load.Offered/r.Peak, r.Peak, 100*r.Prompt/r.Peak, 100*within(renewals, promptMillis)/float64(max(renewals.Answered+renewals.Failed, 1)),
+			r.Load.Offered/r.Peak, r.Peak, 100*r.Prompt/r.Peak, 100*renewals.Within(bench.PromptMillis)/float64(max(renewals.Answered+renewals.Failed, 1)),
 			millis(r.Load.Failing.P50), millis(r.Load.Failing.P99))
 	}
 }
