@@ -22,7 +22,7 @@ func Commands() []*cobra.Command {
 	return []*cobra.Command{
 		getCommand(), putCommand(), putManyCommand(), delCommand(), addCommand(), producerCommand(),
 		watchCommand(), leaseCommand(), lockCommand(), leaderCommand(), guardCommand(), epochsCommand(), auditCommand(), topCommand(),
-		backupCommand(), restoreCommand(), importCommand(), mirrorCommand(),
+		backupCommand(), restoreCommand(), importCommand(), mirrorCommand(), revertCommand(),
 	}
 }
 

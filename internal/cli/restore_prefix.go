@@ -156,7 +156,10 @@ func (p prefixRestore) compare(pages backup.Pages, present map[string]presentKey
 	return nil
 }
 
-// differenceWriter gathers writes into transactions, which are small enough to delay nobody.
+// A transaction of this size delays nobody.
+const mostWrites, mostWriteBytes = 100, 128 << 10
+
+// differenceWriter gathers writes into transactions.
 type differenceWriter struct {
 	*run
 	replace        bool
@@ -168,9 +171,8 @@ type differenceWriter struct {
 }
 
 func (w *differenceWriter) add(d difference) error {
-	const mostWrites, mostBytes = 100, 128 << 10
 	size := 2*len(d.key) + len(d.value)
-	if len(w.writes) == mostWrites || w.bytes+size > mostBytes {
+	if len(w.writes) == mostWrites || w.bytes+size > mostWriteBytes {
 		if err := w.flush(); err != nil {
 			return err
 		}
