@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -170,7 +171,9 @@ func (r *run) restore(pages backup.Pages, verified *backup.Verified, allowed con
 	if allowed.replace && allowed.stranger(summary, r.Group()) == nil {
 		restore = backup.Restore
 	}
-	epoch, err := restore(r.ctx, r.Ask, summary, verified.Final(pages))
+	lanes, closeLanes := r.lanes()
+	defer closeLanes()
+	epoch, err := restore(r.ctx, backup.Spread(r.Ask, lanes), summary, verified.Final(pages))
 	if errors.Is(err, pb.Error_ERROR_NOT_EMPTY) {
 		return fmt.Errorf("nothing was changed, since a client has just written: %w", cmp.Or(r.takes(summary, allowed), err))
 	} else if err != nil {
@@ -187,4 +190,23 @@ func (r *run) restore(pages backup.Pages, verified *backup.Verified, allowed con
 		client.Stamp
 		Backup summaryJSON `json:"backup"`
 	}{opened, summaryOf(summary)}, "restored %v\nnow at %v", summaryOf(summary), opened)
+}
+
+// lanes returns a way to each endpoint alone. None connects until it is used.
+func (r *run) lanes() (lanes []backup.Ask, closeAll func()) {
+	var clients []*client.Client
+	for _, endpoint := range r.config.Endpoints {
+		config := r.config
+		config.Endpoints, config.OnlyEndpoints, config.Group = []string{endpoint}, true, groupName(r.Group())
+		if one, err := client.New(config); err == nil {
+			clients, lanes = append(clients, one), append(lanes, one.Ask)
+		}
+	}
+	return lanes, func() {
+		var closing sync.WaitGroup
+		for _, one := range clients {
+			closing.Go(func() { one.Close() })
+		}
+		closing.Wait()
+	}
 }

@@ -37,14 +37,15 @@ func must[T any](value T, err error) T {
 // A region is a group, and a program to use it with.
 type region struct {
 	*cluster.Group
-	t      *testing.T
+	t      testing.TB
 	binary string
 }
 
-func start(t *testing.T, binary, authority string) region {
-	g := must(cluster.Start(cluster.Options{Binary: binary, Replicas: 3, TLS: true, Authority: authority, Parent: t.TempDir(), Logs: t.TempDir()}))
+func start(t testing.TB, options cluster.Options) region {
+	options.TLS, options.Parent, options.Logs = true, t.TempDir(), t.TempDir()
+	g := must(cluster.Start(options))
 	t.Cleanup(g.Close)
-	return region{g, t, binary}
+	return region{g, t, options.Binary}
 }
 
 func keysOf(dir, name string) (ca, cert, key string) {
@@ -173,10 +174,10 @@ func TestALostGroupComesBackAsAPrefixOfItsHistory(t *testing.T) {
 	binary, dir := must(cluster.Build(t.TempDir())), t.TempDir()
 	files, identity, private := filepath.Join(dir, "files"), filepath.Join(dir, "key"), must(age.GenerateHybridIdentity())
 	must(0, os.WriteFile(identity, []byte(private.String()), 0o600))
-	north := start(t, binary, "")
+	north := start(t, cluster.Options{Binary: binary, Replicas: 3})
 	north.run("cert", "issue", "mirror", "--read-all-keys", "--dir", north.Dir())
 	north.run("cert", "issue", "thief", "--read-all-keys", "--dir", north.Dir())
-	south := start(t, binary, north.Dir())
+	south := start(t, cluster.Options{Binary: binary, Replicas: 3, Authority: north.Dir()})
 	north.run("audit", "enable", "setpoints/")
 
 	startMirror := func() (kill func()) {

@@ -1,0 +1,111 @@
+package backup
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
+
+// The replica that gets a step sends it to all the others. So through one replica of nine, a restore takes eight times the
+// state's time on a link. Through all at once, each link carries the state about once.
+const (
+	stepsPerLane = 2
+	// One more step may be in flight after a large one took under quickStep, and one fewer after any took over slowStep.
+	largeStep           = stepBytes / 3
+	quickStep, slowStep = 1500 * time.Millisecond, 2200 * time.Millisecond
+	// laneTimeout is far below the time in which a group gives a restore up.
+	laneTimeout = 5 * time.Second
+)
+
+// Spread returns an Ask for a restore whose pages have each key once, as those of [Verified.Final] do, so that their order is free.
+// It may answer a page before the group has, and give its error to a later request. Any other request waits for all pages.
+// Each lane reaches one replica. A page that a lane fails to carry is asked of the group, and the lane is not used again.
+func Spread(group Ask, lanes []Ask) Ask {
+	s := &spreader{group: group, width: 1, done: make(chan carried, stepsPerLane*len(lanes)+1)}
+	for _, ask := range lanes {
+		s.lanes = append(s.lanes, &lane{ask: ask})
+	}
+	return s.ask
+}
+
+// A spreader belongs to its caller's goroutine.
+type spreader struct {
+	group           Ask
+	lanes           []*lane
+	width, inFlight int
+	done            chan carried
+	err             error
+}
+
+type lane struct {
+	ask      Ask
+	inFlight int
+}
+
+// carried is what became of a page.
+type carried struct {
+	lane   *lane
+	broken bool
+	size   int
+	took   time.Duration
+	err    error
+}
+
+func (s *spreader) ask(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+	if page := request.GetRestore().GetPage(); page != nil && page.Summary == nil {
+		s.send(ctx, request)
+		if s.await(func() bool { return s.inFlight < s.width }); s.err == nil {
+			return new(pb.Response), nil
+		}
+	}
+	if s.await(func() bool { return false }); s.err != nil && request.GetRestore() != nil {
+		return nil, s.err
+	}
+	return s.group(ctx, request)
+}
+
+func (s *spreader) send(ctx context.Context, request *pb.Request) {
+	c := carried{size: request.SizeVT()}
+	if s.inFlight++; s.width > 1 && len(s.lanes) > 0 {
+		c.lane = slices.MinFunc(s.lanes, func(a, b *lane) int { return a.inFlight - b.inFlight })
+		c.lane.inFlight++
+	}
+	go func() {
+		began := time.Now()
+		if c.lane != nil {
+			brief, cancel := context.WithTimeout(ctx, laneTimeout)
+			_, err := c.lane.ask(brief, &pb.Request{Op: request.Op})
+			cancel()
+			c.broken = err != nil
+		}
+		if c.lane == nil || c.broken { // To stage a page twice does no harm.
+			_, c.err = s.group(ctx, &pb.Request{Op: request.Op})
+		}
+		c.took = time.Since(began)
+		s.done <- c
+	}()
+}
+
+// await returns when there is room, or nothing is in flight.
+func (s *spreader) await(room func() bool) {
+	for s.inFlight > 0 && (len(s.done) > 0 || !room()) {
+		c := <-s.done
+		if s.inFlight--; s.err == nil {
+			s.err = c.err
+		}
+		if c.lane != nil {
+			c.lane.inFlight--
+		}
+		if c.broken {
+			s.lanes = slices.DeleteFunc(s.lanes, func(l *lane) bool { return l == c.lane })
+		}
+		if c.took > slowStep {
+			s.width--
+		} else if c.took < quickStep && c.size >= largeStep {
+			s.width++
+		}
+		s.width = max(min(s.width, stepsPerLane*len(s.lanes)), 1)
+	}
+}

@@ -1,0 +1,97 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
+
+// A link carries one thing at a time, at so many bytes a second.
+type link struct {
+	mutex sync.Mutex
+	speed int
+	free  time.Time
+}
+
+func (l *link) carry(ctx context.Context, size int) error {
+	l.mutex.Lock()
+	l.free = time.Now().Add(max(time.Until(l.free), 0) + time.Duration(size)*time.Second/time.Duration(l.speed))
+	wait := time.Until(l.free)
+	l.mutex.Unlock()
+	select {
+	case <-time.After(wait):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func TestASpreadRestoreFillsEveryLinkAndOutlastsDeadReplicas(t *testing.T) {
+	const megabit, pages, keysPerPage = 125_000, 300, 10
+	for name, c := range map[string]struct {
+		own, dead, refused int
+		// within is in times the state's time on the slower of the two kinds of link.
+		within float64
+	}{
+		"all well":        {own: 1000 * megabit, within: 1.3},
+		"four dead":       {own: 1000 * megabit, dead: 4, within: 2.5},
+		"a thin own link": {own: 2 * megabit, within: 1.3},
+		"a slow own link": {own: 10 * megabit, within: 1.3},
+		"a refused page":  {own: 1000 * megabit, refused: pages * keysPerPage},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var mutex sync.Mutex
+			own, staged, record, lastStep := &link{speed: c.own}, map[string]bool{}, new(pb.Restore), time.Now()
+			var lanes []Ask
+			for seat := range 9 {
+				toPeers := &link{speed: 100 * megabit}
+				lanes = append(lanes, func(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+					if seat >= 9-c.dead {
+						<-ctx.Done()
+					}
+					time.Sleep(30 * time.Millisecond)
+					if ctx.Err() != nil || own.carry(ctx, request.SizeVT()) != nil || toPeers.carry(ctx, 8*request.SizeVT()) != nil {
+						return nil, ctx.Err()
+					}
+					mutex.Lock()
+					defer mutex.Unlock()
+					if step := request.GetRestore(); step != nil {
+						if time.Since(lastStep) > 10*time.Second {
+							t.Error(name, ": no step for", time.Since(lastStep))
+						}
+						lastStep, record.Id, record.Complete = time.Now(), step.Id, step.GetPage().GetSummary() != nil && len(staged) == pages*keysPerPage
+					}
+					for _, pair := range request.GetRestore().GetPage().GetKvs() {
+						if pair.Version == int64(c.refused) {
+							return nil, pb.Error_ERROR_NO_SPACE
+						}
+						staged[string(pair.Key)] = true
+					}
+					return &pb.Response{Result: &pb.Response_Epochs{Epochs: &pb.EpochsResponse{Epochs: []*pb.Epoch{{Restore: record}}}}}, nil
+				})
+			}
+			began, value := time.Now(), make([]byte, 100_000)
+			_, err := Restore(t.Context(), Spread(lanes[0], lanes), new(pb.Summary), func(yield func(*pb.Page, error) bool) {
+				for i := range pages {
+					page := new(pb.Page)
+					for j := range keysPerPage {
+						page.Kvs = append(page.Kvs, &pb.KeyValue{Key: fmt.Append(nil, i, j), Value: value, Version: int64(i*keysPerPage + j + 1)})
+					}
+					if !yield(page, nil) {
+						return
+					}
+				}
+			})
+			times := time.Since(began).Seconds() / (float64(pages*keysPerPage*len(value)) / float64(min(c.own, 100*megabit)))
+			if t.Logf("%s: %.2f times", name, times); c.refused != 0 && !errors.Is(err, pb.Error_ERROR_NO_SPACE) || c.refused == 0 && (err != nil || times > c.within) {
+				t.Error(name, err)
+			}
+		})
+	}
+}
