@@ -20,6 +20,7 @@ type backupReader struct {
 	*transaction
 	epochs    *epochKeeper
 	history   *historyKeeper
+	endings   *endingKeeper
 	audit     *auditor
 	leases    *leaseKeeper
 	keys      *recordKeeper
@@ -46,6 +47,10 @@ func (b *backupReader) page(r *pb.BackupRequest) *pb.BackupResponse {
 	start := Moment{Revision: r.Revision, Step: r.Step}
 	if len(r.Key) == 0 {
 		start = b.present()
+	}
+	if b.meta.sweeping { // history has yet to get changes behind the next page's place in it
+		b.fail(pb.Error_ERROR_BUSY)
+		return nil
 	}
 	changed, next := b.changesFrom(start, r.Key)
 	if b.failed() {
@@ -85,7 +90,7 @@ func (b *backupReader) pageRoom() int64 { return max(b.limits.ResponseBytes/back
 
 func (b *backupReader) pair(key []byte, found Record) *pb.KeyValue {
 	kv := &pb.KeyValue{}
-	if found.Live() {
+	if b.endings.liveAt(key, &found, b.meta.index) {
 		kv = found.KeyValue(nil)
 		kv.Value, kv.Owner = b.keep(found.Value), uint64(found.Owner)
 	}
@@ -106,10 +111,6 @@ func (b *backupReader) changesFrom(start Moment, end []byte) (kvs []*pb.KeyValue
 			b.fail(pb.Error_ERROR_COMPACTED)
 			return nil, start
 		}
-	}
-	if b.meta.sweeping { // history has yet to get changes behind the next page's place in it
-		b.fail(pb.Error_ERROR_BUSY)
-		return nil, start
 	}
 	b.history.overtaken.expectPage(&b.meta)
 	if next = b.present(); start == next {

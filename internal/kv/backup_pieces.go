@@ -31,6 +31,12 @@ func (b *backupReader) piece(r *pb.MirrorRequest) *pb.MirrorResponse {
 		if piece.Kvs, next = b.changesFrom(Moment{Revision: to.Revision, Step: to.Step}, nil); b.failed() {
 			return nil
 		}
+		// Later slices of these will fall behind the cursor. So a large deletion holds up no cut.
+		for _, e := range b.endings.all() {
+			if to.Revision <= e.next.Revision && e.next.Revision < next.Revision {
+				piece.Endings = append(piece.Endings, &pb.Ending{Revision: e.next.Revision, Lease: e.lease, Key: e.from, RangeEnd: e.end})
+			}
+		}
 		if to.Revision, to.Step = next.Revision, next.Step; b.readTrails(piece) && next == b.present() {
 			piece.Cut = b.cut(r)
 		}
@@ -107,7 +113,7 @@ func (b *backupReader) readTrails(piece *pb.Piece) (all bool) {
 // cut looks at every lease and producer, since they have no history, and takes what the reader lacks.
 func (b *backupReader) cut(r *pb.MirrorRequest) *pb.Cut {
 	b.request.maxWork = b.limits.Work // as for a backup's last page
-	cut := &pb.Cut{Whole: r.GetListed() == 0 || len(r.LeaseSums) != LeaseBuckets, Audited: b.audit.recording()}
+	cut := &pb.Cut{Whole: r.GetListed() == 0 || len(r.LeaseSums) != LeaseBuckets, Audited: b.audit.recording(), Unswept: b.meta.sweeping}
 
 	var sums [LeaseBuckets]uint64
 	b.leases.each(0, func(id int64, l lease) bool {

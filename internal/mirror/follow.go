@@ -306,6 +306,7 @@ func (f *follower) store(piece *pb.Piece, wrapped []byte, k kind) error {
 	if cut := piece.Cut; cut != nil {
 		label.Cut, label.Keys, label.HasRevocations = true, cut.Summary.GetKeys(), len(cut.Revocations) > 0
 	}
+	label.HasEndings, label.Unswept = len(piece.Endings) > 0, piece.Cut.GetUnswept()
 	next, encoded, err := newFrame(label, wrapped, f.Recipients)
 	if err == nil {
 		err = f.append(next, encoded, k)

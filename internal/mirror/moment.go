@@ -14,6 +14,7 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/kv/backup"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // A Moment is a cut whose files are all there, with the right checksums.
@@ -26,7 +27,9 @@ type Moment struct {
 	Folder string
 
 	files []file
-	sum   []byte
+	last  *frame
+	// withEndings are the frames that bear on the pairs of earlier ones.
+	withEndings []*frame
 }
 
 // Find returns the last cut by a time, and needs no key. Without a time it returns the last of all, unless a loss lies in
@@ -103,6 +106,7 @@ func (f folder) find(at time.Time) (_ *Moment, failure error) {
 // lastCut reads on from a base.
 func (f folder) lastCut(b base, at time.Time) (moment *Moment, _ error) {
 	files, closed := f.files[b.opens:], false
+	var withEndings []*frame
 	for next, err := range chain(files) {
 		if err != nil {
 			return moment, err
@@ -110,8 +114,11 @@ func (f folder) lastCut(b base, at time.Time) (moment *Moment, _ error) {
 		if !at.IsZero() && next.time().After(at) {
 			return moment, nil
 		}
+		if next.HasEndings {
+			withEndings = append(withEndings, next)
+		}
 		if closed = closed || next.path == f.files[b.closes].path; closed && next.Cut {
-			moment = &Moment{next.time(), next.To.GetEpoch(), next.To.GetIndex(), next.Keys, f.path, files, next.sum}
+			moment = &Moment{next.time(), next.To.GetEpoch(), next.To.GetIndex(), next.Keys, f.path, files, next, withEndings}
 			if moment.Time.Equal(at) {
 				return moment, nil
 			}
@@ -124,7 +131,7 @@ func (f folder) lastCut(b base, at time.Time) (moment *Moment, _ error) {
 func (m *Moment) pieces(identities []age.Identity) iter.Seq[opened] {
 	return openAll(func(yield func(*frame, error) bool) {
 		for next, err := range chain(m.files) {
-			if !yield(next, err) || err != nil || bytes.Equal(next.sum, m.sum) {
+			if !yield(next, err) || err != nil || bytes.Equal(next.sum, m.last.sum) {
 				return
 			}
 		}
@@ -137,8 +144,16 @@ func (m *Moment) pieces(identities []age.Identity) iter.Seq[opened] {
 func (m *Moment) Pages(identities []age.Identity) backup.Pages {
 	return func(yield func(*pb.Page, error) bool) {
 		var state replay
+		for _, f := range m.withEndings {
+			piece, err := f.open(identities)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			state.endings = append(state.endings, piece.Endings...)
+		}
 		for next := range m.pieces(identities) {
-			page, err := state.add(next, m.sum)
+			page, err := state.add(next, m.last.sum)
 			if err != nil && !state.lastGood.IsZero() && errors.Is(err, ErrDamaged) {
 				err = fmt.Errorf("%w\nThe last time before that which can be had is %s", err, Time(state.lastGood))
 			}
@@ -152,6 +167,8 @@ func (m *Moment) Pages(identities []age.Identity) backup.Pages {
 // replay is what a reader knows of the pieces so far.
 type replay struct {
 	ledger ledger
+	// endings are all up to the last piece.
+	endings []*pb.Ending
 	// scanned is where the base has got to.
 	scanned  []byte
 	whole    bool
@@ -171,6 +188,7 @@ func (r *replay) add(next opened, last []byte) (*pb.Page, error) {
 	} else if piece.Scan {
 		page.Kvs = nil // A later base says nothing new.
 	}
+	r.dropEnded(page.Kvs)
 	if piece.Cut != nil && !r.ledger.take(piece.Cut) {
 		return nil, damage(next.path, "its leases or producers are not the group's")
 	}
@@ -189,8 +207,33 @@ func (r *replay) add(next opened, last []byte) (*pb.Page, error) {
 	return page, nil
 }
 
-// Verify is [backup.VerifyPages]. A cut comes from a group, so its size must be just what that had counted.
+// dropEnded turns the pairs that an ending deletes into deletions. Most endings bear on few pieces.
+func (r *replay) dropEnded(pairs []*pb.KeyValue) {
+	if len(pairs) == 0 || len(r.endings) == 0 {
+		return
+	}
+	byKey := func(a, b *pb.KeyValue) int { return bytes.Compare(a.Key, b.Key) }
+	first, last, leases := slices.MinFunc(pairs, byKey).Key, slices.MaxFunc(pairs, byKey).Key, map[int64]bool{}
+	for _, pair := range pairs {
+		leases[pair.Lease] = true
+	}
+	for _, e := range r.endings {
+		if e.Lease != 0 && !leases[e.Lease] || e.Lease == 0 && (bytes.Compare(last, e.Key) < 0 || bytes.Compare(first, e.Key) > 0 && !kvapi.InRange(first, e.Key, e.RangeEnd)) {
+			continue
+		}
+		for i, pair := range pairs {
+			if pair.ModRevision <= e.Revision && (e.Lease != 0 && pair.Lease == e.Lease || e.Lease == 0 && kvapi.InRange(pair.Key, e.Key, e.RangeEnd)) {
+				pairs[i] = &pb.KeyValue{Key: pair.Key}
+			}
+		}
+	}
+}
+
+// Verify is [backup.VerifyPages]. A cut's size must be just what the group had counted, unless that was clearing keys away.
 func (m *Moment) Verify(identities []age.Identity) (*backup.Verified, error) {
+	if m.last.Unswept {
+		return backup.Recount(m.Pages(identities))
+	}
 	verified, err := backup.VerifyPages(m.Pages(identities))
 	if err == nil && verified.Bytes != verified.DataBytes {
 		return nil, damage(m.Folder, "the cut has %d bytes, and the group had %d", verified.Bytes, verified.DataBytes)

@@ -301,7 +301,8 @@ type Piece struct {
 	ScanFrom []byte `protobuf:"bytes,6,opt,name=scan_from,json=scanFrom,proto3" json:"scan_from,omitempty"`
 	ScanTo   []byte `protobuf:"bytes,7,opt,name=scan_to,json=scanTo,proto3" json:"scan_to,omitempty"`
 	// Set if no change is left unread.
-	Cut           *Cut `protobuf:"bytes,8,opt,name=cut,proto3" json:"cut,omitempty"`
+	Cut           *Cut      `protobuf:"bytes,8,opt,name=cut,proto3" json:"cut,omitempty"`
+	Endings       []*Ending `protobuf:"bytes,9,rep,name=endings,proto3" json:"endings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -392,6 +393,83 @@ func (x *Piece) GetCut() *Cut {
 	return nil
 }
 
+func (x *Piece) GetEndings() []*Ending {
+	if x != nil {
+		return x.Endings
+	}
+	return nil
+}
+
+// An Ending is the rest of a large deletion, which the group has yet to clear away. No later piece names its keys. It deletes
+// each pair, in whatever piece, that was written by its revision, and has its lease or, if that is 0, lies in its range.
+type Ending struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revision      int64                  `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Lease         int64                  `protobuf:"varint,2,opt,name=lease,proto3" json:"lease,omitempty"`
+	Key           []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	RangeEnd      []byte                 `protobuf:"bytes,4,opt,name=range_end,json=rangeEnd,proto3" json:"range_end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ending) Reset() {
+	*x = Ending{}
+	mi := &file_keelhaul_v1_mirror_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ending) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ending) ProtoMessage() {}
+
+func (x *Ending) ProtoReflect() protoreflect.Message {
+	mi := &file_keelhaul_v1_mirror_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ending.ProtoReflect.Descriptor instead.
+func (*Ending) Descriptor() ([]byte, []int) {
+	return file_keelhaul_v1_mirror_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Ending) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Ending) GetLease() int64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+func (x *Ending) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Ending) GetRangeEnd() []byte {
+	if x != nil {
+		return x.RangeEnd
+	}
+	return nil
+}
+
 type TrailRecord struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Prefix []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
@@ -404,7 +482,7 @@ type TrailRecord struct {
 
 func (x *TrailRecord) Reset() {
 	*x = TrailRecord{}
-	mi := &file_keelhaul_v1_mirror_proto_msgTypes[5]
+	mi := &file_keelhaul_v1_mirror_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +494,7 @@ func (x *TrailRecord) String() string {
 func (*TrailRecord) ProtoMessage() {}
 
 func (x *TrailRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_mirror_proto_msgTypes[5]
+	mi := &file_keelhaul_v1_mirror_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +507,7 @@ func (x *TrailRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrailRecord.ProtoReflect.Descriptor instead.
 func (*TrailRecord) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_mirror_proto_rawDescGZIP(), []int{5}
+	return file_keelhaul_v1_mirror_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TrailRecord) GetPrefix() []byte {
@@ -471,13 +549,15 @@ type Cut struct {
 	RevocationsVersion []byte             `protobuf:"bytes,8,opt,name=revocations_version,json=revocationsVersion,proto3" json:"revocations_version,omitempty"`
 	Revocations        []byte             `protobuf:"bytes,9,opt,name=revocations,proto3" json:"revocations,omitempty"`
 	Audited            []*AuditSetRequest `protobuf:"bytes,10,rep,name=audited,proto3" json:"audited,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The summary still counts keys that an ending has deleted.
+	Unswept       bool `protobuf:"varint,11,opt,name=unswept,proto3" json:"unswept,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cut) Reset() {
 	*x = Cut{}
-	mi := &file_keelhaul_v1_mirror_proto_msgTypes[6]
+	mi := &file_keelhaul_v1_mirror_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +569,7 @@ func (x *Cut) String() string {
 func (*Cut) ProtoMessage() {}
 
 func (x *Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_mirror_proto_msgTypes[6]
+	mi := &file_keelhaul_v1_mirror_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +582,7 @@ func (x *Cut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cut.ProtoReflect.Descriptor instead.
 func (*Cut) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_mirror_proto_rawDescGZIP(), []int{6}
+	return file_keelhaul_v1_mirror_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Cut) GetSummary() *Summary {
@@ -575,6 +655,13 @@ func (x *Cut) GetAudited() []*AuditSetRequest {
 	return nil
 }
 
+func (x *Cut) GetUnswept() bool {
+	if x != nil {
+		return x.Unswept
+	}
+	return false
+}
+
 // A Label stands before each piece in a mirror's files, and is never encrypted.
 type Label struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -591,6 +678,9 @@ type Label struct {
 	// How many keys the group had at the latest cut.
 	Keys           int64 `protobuf:"varint,7,opt,name=keys,proto3" json:"keys,omitempty"`
 	HasRevocations bool  `protobuf:"varint,8,opt,name=has_revocations,json=hasRevocations,proto3" json:"has_revocations,omitempty"`
+	HasEndings     bool  `protobuf:"varint,13,opt,name=has_endings,json=hasEndings,proto3" json:"has_endings,omitempty"`
+	// As in its cut.
+	Unswept bool `protobuf:"varint,14,opt,name=unswept,proto3" json:"unswept,omitempty"`
 	// A hash of the public keys to which it is encrypted, or 0.
 	Recipients uint64 `protobuf:"fixed64,9,opt,name=recipients,proto3" json:"recipients,omitempty"`
 	// Of the piece as it is stored.
@@ -602,7 +692,7 @@ type Label struct {
 
 func (x *Label) Reset() {
 	*x = Label{}
-	mi := &file_keelhaul_v1_mirror_proto_msgTypes[7]
+	mi := &file_keelhaul_v1_mirror_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +704,7 @@ func (x *Label) String() string {
 func (*Label) ProtoMessage() {}
 
 func (x *Label) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_mirror_proto_msgTypes[7]
+	mi := &file_keelhaul_v1_mirror_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +717,7 @@ func (x *Label) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Label.ProtoReflect.Descriptor instead.
 func (*Label) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_mirror_proto_rawDescGZIP(), []int{7}
+	return file_keelhaul_v1_mirror_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Label) GetFollows() []byte {
@@ -693,6 +783,20 @@ func (x *Label) GetHasRevocations() bool {
 	return false
 }
 
+func (x *Label) GetHasEndings() bool {
+	if x != nil {
+		return x.HasEndings
+	}
+	return false
+}
+
+func (x *Label) GetUnswept() bool {
+	if x != nil {
+		return x.Unswept
+	}
+	return false
+}
+
 func (x *Label) GetRecipients() uint64 {
 	if x != nil {
 		return x.Recipients
@@ -737,7 +841,7 @@ const file_keelhaul_v1_mirror_proto_rawDesc = "" +
 	"\x06trails\x18\x05 \x03(\v2\x18.keelhaul.v1.TrailCursorR\x06trails\"7\n" +
 	"\vTrailCursor\x12\x14\n" +
 	"\x05trail\x18\x01 \x01(\x06R\x05trail\x12\x12\n" +
-	"\x04read\x18\x02 \x01(\x03R\x04read\"\xa0\x02\n" +
+	"\x04read\x18\x02 \x01(\x03R\x04read\"\xcf\x02\n" +
 	"\x05Piece\x12'\n" +
 	"\x04from\x18\x01 \x01(\v2\x13.keelhaul.v1.CursorR\x04from\x12#\n" +
 	"\x02to\x18\x02 \x01(\v2\x13.keelhaul.v1.CursorR\x02to\x12'\n" +
@@ -746,11 +850,17 @@ const file_keelhaul_v1_mirror_proto_rawDesc = "" +
 	"\x04scan\x18\x05 \x01(\bR\x04scan\x12\x1b\n" +
 	"\tscan_from\x18\x06 \x01(\fR\bscanFrom\x12\x17\n" +
 	"\ascan_to\x18\a \x01(\fR\x06scanTo\x12\"\n" +
-	"\x03cut\x18\b \x01(\v2\x10.keelhaul.v1.CutR\x03cut\"o\n" +
+	"\x03cut\x18\b \x01(\v2\x10.keelhaul.v1.CutR\x03cut\x12-\n" +
+	"\aendings\x18\t \x03(\v2\x13.keelhaul.v1.EndingR\aendings\"i\n" +
+	"\x06Ending\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x03R\brevision\x12\x14\n" +
+	"\x05lease\x18\x02 \x01(\x03R\x05lease\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\x12\x1b\n" +
+	"\trange_end\x18\x04 \x01(\fR\brangeEnd\"o\n" +
 	"\vTrailRecord\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x03R\x06number\x120\n" +
-	"\x06record\x18\x03 \x01(\v2\x18.keelhaul.v1.AuditRecordR\x06record\"\x9b\x03\n" +
+	"\x06record\x18\x03 \x01(\v2\x18.keelhaul.v1.AuditRecordR\x06record\"\xb5\x03\n" +
 	"\x03Cut\x12.\n" +
 	"\asummary\x18\x01 \x01(\v2\x14.keelhaul.v1.SummaryR\asummary\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x12\x18\n" +
@@ -762,7 +872,8 @@ const file_keelhaul_v1_mirror_proto_rawDesc = "" +
 	"\x13revocations_version\x18\b \x01(\fR\x12revocationsVersion\x12 \n" +
 	"\vrevocations\x18\t \x01(\fR\vrevocations\x126\n" +
 	"\aaudited\x18\n" +
-	" \x03(\v2\x1c.keelhaul.v1.AuditSetRequestR\aaudited\"\xdc\x02\n" +
+	" \x03(\v2\x1c.keelhaul.v1.AuditSetRequestR\aaudited\x12\x18\n" +
+	"\aunswept\x18\v \x01(\bR\aunswept\"\x97\x03\n" +
 	"\x05Label\x12\x18\n" +
 	"\afollows\x18\x01 \x01(\fR\afollows\x12'\n" +
 	"\x04from\x18\x02 \x01(\v2\x13.keelhaul.v1.CursorR\x04from\x12#\n" +
@@ -774,7 +885,10 @@ const file_keelhaul_v1_mirror_proto_rawDesc = "" +
 	"restorable\x18\f \x01(\bR\n" +
 	"restorable\x12\x12\n" +
 	"\x04keys\x18\a \x01(\x03R\x04keys\x12'\n" +
-	"\x0fhas_revocations\x18\b \x01(\bR\x0ehasRevocations\x12\x1e\n" +
+	"\x0fhas_revocations\x18\b \x01(\bR\x0ehasRevocations\x12\x1f\n" +
+	"\vhas_endings\x18\r \x01(\bR\n" +
+	"hasEndings\x12\x18\n" +
+	"\aunswept\x18\x0e \x01(\bR\aunswept\x12\x1e\n" +
 	"\n" +
 	"recipients\x18\t \x01(\x06R\n" +
 	"recipients\x12\x12\n" +
@@ -794,43 +908,45 @@ func file_keelhaul_v1_mirror_proto_rawDescGZIP() []byte {
 	return file_keelhaul_v1_mirror_proto_rawDescData
 }
 
-var file_keelhaul_v1_mirror_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_keelhaul_v1_mirror_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_keelhaul_v1_mirror_proto_goTypes = []any{
 	(*MirrorRequest)(nil),   // 0: keelhaul.v1.MirrorRequest
 	(*MirrorResponse)(nil),  // 1: keelhaul.v1.MirrorResponse
 	(*Cursor)(nil),          // 2: keelhaul.v1.Cursor
 	(*TrailCursor)(nil),     // 3: keelhaul.v1.TrailCursor
 	(*Piece)(nil),           // 4: keelhaul.v1.Piece
-	(*TrailRecord)(nil),     // 5: keelhaul.v1.TrailRecord
-	(*Cut)(nil),             // 6: keelhaul.v1.Cut
-	(*Label)(nil),           // 7: keelhaul.v1.Label
-	(*KeyValue)(nil),        // 8: keelhaul.v1.KeyValue
-	(*AuditRecord)(nil),     // 9: keelhaul.v1.AuditRecord
-	(*Summary)(nil),         // 10: keelhaul.v1.Summary
-	(*SavedLease)(nil),      // 11: keelhaul.v1.SavedLease
-	(*SavedProducer)(nil),   // 12: keelhaul.v1.SavedProducer
-	(*AuditSetRequest)(nil), // 13: keelhaul.v1.AuditSetRequest
+	(*Ending)(nil),          // 5: keelhaul.v1.Ending
+	(*TrailRecord)(nil),     // 6: keelhaul.v1.TrailRecord
+	(*Cut)(nil),             // 7: keelhaul.v1.Cut
+	(*Label)(nil),           // 8: keelhaul.v1.Label
+	(*KeyValue)(nil),        // 9: keelhaul.v1.KeyValue
+	(*AuditRecord)(nil),     // 10: keelhaul.v1.AuditRecord
+	(*Summary)(nil),         // 11: keelhaul.v1.Summary
+	(*SavedLease)(nil),      // 12: keelhaul.v1.SavedLease
+	(*SavedProducer)(nil),   // 13: keelhaul.v1.SavedProducer
+	(*AuditSetRequest)(nil), // 14: keelhaul.v1.AuditSetRequest
 }
 var file_keelhaul_v1_mirror_proto_depIdxs = []int32{
 	2,  // 0: keelhaul.v1.MirrorRequest.from:type_name -> keelhaul.v1.Cursor
 	3,  // 1: keelhaul.v1.Cursor.trails:type_name -> keelhaul.v1.TrailCursor
 	2,  // 2: keelhaul.v1.Piece.from:type_name -> keelhaul.v1.Cursor
 	2,  // 3: keelhaul.v1.Piece.to:type_name -> keelhaul.v1.Cursor
-	8,  // 4: keelhaul.v1.Piece.kvs:type_name -> keelhaul.v1.KeyValue
-	5,  // 5: keelhaul.v1.Piece.records:type_name -> keelhaul.v1.TrailRecord
-	6,  // 6: keelhaul.v1.Piece.cut:type_name -> keelhaul.v1.Cut
-	9,  // 7: keelhaul.v1.TrailRecord.record:type_name -> keelhaul.v1.AuditRecord
-	10, // 8: keelhaul.v1.Cut.summary:type_name -> keelhaul.v1.Summary
-	11, // 9: keelhaul.v1.Cut.leases:type_name -> keelhaul.v1.SavedLease
-	12, // 10: keelhaul.v1.Cut.producers:type_name -> keelhaul.v1.SavedProducer
-	13, // 11: keelhaul.v1.Cut.audited:type_name -> keelhaul.v1.AuditSetRequest
-	2,  // 12: keelhaul.v1.Label.from:type_name -> keelhaul.v1.Cursor
-	2,  // 13: keelhaul.v1.Label.to:type_name -> keelhaul.v1.Cursor
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	9,  // 4: keelhaul.v1.Piece.kvs:type_name -> keelhaul.v1.KeyValue
+	6,  // 5: keelhaul.v1.Piece.records:type_name -> keelhaul.v1.TrailRecord
+	7,  // 6: keelhaul.v1.Piece.cut:type_name -> keelhaul.v1.Cut
+	5,  // 7: keelhaul.v1.Piece.endings:type_name -> keelhaul.v1.Ending
+	10, // 8: keelhaul.v1.TrailRecord.record:type_name -> keelhaul.v1.AuditRecord
+	11, // 9: keelhaul.v1.Cut.summary:type_name -> keelhaul.v1.Summary
+	12, // 10: keelhaul.v1.Cut.leases:type_name -> keelhaul.v1.SavedLease
+	13, // 11: keelhaul.v1.Cut.producers:type_name -> keelhaul.v1.SavedProducer
+	14, // 12: keelhaul.v1.Cut.audited:type_name -> keelhaul.v1.AuditSetRequest
+	2,  // 13: keelhaul.v1.Label.from:type_name -> keelhaul.v1.Cursor
+	2,  // 14: keelhaul.v1.Label.to:type_name -> keelhaul.v1.Cursor
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_keelhaul_v1_mirror_proto_init() }
@@ -848,7 +964,7 @@ func file_keelhaul_v1_mirror_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelhaul_v1_mirror_proto_rawDesc), len(file_keelhaul_v1_mirror_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -23,6 +23,8 @@ type Verified struct {
 	Bytes int64
 	// final says of each pair in the file, in order, whether it is in the state that the backup ends with.
 	final []bool
+	// stated is the summary as the last page has it.
+	stated *pb.Summary
 }
 
 // Producers outlines those of one state.
@@ -40,14 +42,17 @@ func (v *Verified) Final(pages Pages) Pages {
 	return func(yield func(*pb.Page, error) bool) {
 		final := v.final
 		for page, err := range pages {
-			if err == nil && (len(page.Kvs) > len(final) || page.Summary != nil && !proto.Equal(page.Summary, v.Summary)) {
+			if err == nil && (len(page.Kvs) > len(final) || page.Summary != nil && !proto.Equal(page.Summary, v.stated)) {
 				err = errors.New("the file has changed since it was checked")
 			}
 			if err != nil {
 				yield(nil, err)
 				return
 			}
-			kept := &pb.Page{Leases: page.Leases, Producers: page.Producers, Summary: page.Summary}
+			kept := &pb.Page{Leases: page.Leases, Producers: page.Producers}
+			if page.Summary != nil {
+				kept.Summary = v.Summary
+			}
 			for i, pair := range page.Kvs {
 				if final[i] {
 					kept.Kvs = append(kept.Kvs, pair)
@@ -66,7 +71,12 @@ func (v *Verified) Final(pages Pages) Pages {
 func Verify(file io.Reader) (*Verified, error) { return VerifyPages(Read(file)) }
 
 // VerifyPages is Verify for pages from anywhere.
-func VerifyPages(pages Pages) (*Verified, error) {
+func VerifyPages(pages Pages) (*Verified, error) { return verify(pages, false) }
+
+// Recount is VerifyPages for a summary that may count more keys than there are. The result has the true figures.
+func Recount(pages Pages) (*Verified, error) { return verify(pages, true) }
+
+func verify(pages Pages, recount bool) (*Verified, error) {
 	var last *pb.Page
 	c := content{seed: maphash.MakeSeed(), live: map[uint64]livePair{}, attached: map[uint64]int64{}, leases: map[int64]bool{}, producers: map[string]savedProducer{}}
 	for page, err := range pages {
@@ -76,14 +86,18 @@ func VerifyPages(pages Pages) (*Verified, error) {
 		c.add(page)
 		last = page
 	}
-	if err := cmp.Or(c.err, c.check(last.Summary)); err != nil {
+	summary := proto.CloneOf(last.Summary)
+	if recount {
+		summary.Keys, summary.DataBytes = min(summary.Keys, int64(len(c.live))), min(summary.DataBytes, c.size())
+	}
+	if err := cmp.Or(c.err, c.check(summary)); err != nil {
 		return nil, fmt.Errorf("%w: its checksums are right, but %w", ErrDamaged, err)
 	}
 	final := make([]bool, c.pairs)
 	for _, pair := range c.live {
 		final[pair.position] = true
 	}
-	return &Verified{last.Summary, last.Audited, c.produced(), c.size(), final}, nil
+	return &Verified{summary, last.Audited, c.produced(), c.size(), final, last.Summary}, nil
 }
 
 // TooLargeError names a key that no request can hold. An etcd with a higher limit may have one.
