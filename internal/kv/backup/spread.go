@@ -11,9 +11,10 @@ import (
 // The replica that gets a step sends it to all the others. So through one replica of nine, a restore takes eight times the
 // state's time on a link. Through all at once, each link carries the state about once.
 const (
-	stepsPerLane = 2
+	// Small steps keep the links evenly busy.
+	stepsPerLane, spreadBytes = 4, 256 << 10
 	// One more step may be in flight after a large one took under quickStep, and one fewer after any took over slowStep.
-	largeStep           = stepBytes / 3
+	largeStep           = spreadBytes / 2
 	quickStep, slowStep = 1500 * time.Millisecond, 2200 * time.Millisecond
 	// laneTimeout is far below the time in which a group gives a restore up.
 	laneTimeout = 5 * time.Second
@@ -55,8 +56,13 @@ type carried struct {
 
 func (s *spreader) ask(ctx context.Context, request *pb.Request) (*pb.Response, error) {
 	if page := request.GetRestore().GetPage(); page != nil && page.Summary == nil {
-		s.send(ctx, request)
-		if s.await(func() bool { return s.inFlight < s.width }); s.err == nil {
+		for part := range parts(page, new(spreadBytes)) {
+			s.send(ctx, &pb.Request{Op: &pb.Request_Restore{Restore: &pb.RestoreRequest{Id: request.GetRestore().Id, Step: &pb.RestoreRequest_Page{Page: part}}}})
+			if s.await(func() bool { return s.inFlight < s.width }); s.err != nil {
+				break
+			}
+		}
+		if s.err == nil {
 			return new(pb.Response), nil
 		}
 	}
