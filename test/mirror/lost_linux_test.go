@@ -171,6 +171,7 @@ func (h *history) holdsPrefix(t *testing.T, c *client.Client, upTo client.Stamp)
 
 func TestALostGroupComesBackAsAPrefixOfItsHistory(t *testing.T) {
 	slow.Test(t)
+	t.Parallel()
 	binary, dir := must(cluster.Build(t.TempDir())), t.TempDir()
 	files, identity, private := filepath.Join(dir, "files"), filepath.Join(dir, "key"), must(age.GenerateHybridIdentity())
 	must(0, os.WriteFile(identity, []byte(private.String()), 0o600))
@@ -286,12 +287,7 @@ func TestALostGroupComesBackAsAPrefixOfItsHistory(t *testing.T) {
 	if output := south.run("audit", "setpoints/7", "--from", files, "--identity", identity, "--at", "0s"); !strings.Contains(output, `none -> "open"`) {
 		t.Error("the trail is", output)
 	}
-	south.await("the thief is refused", func() error {
-		if output, _ := south.as(north.Dir(), "thief", "get", "setpoints/7").CombinedOutput(); !strings.Contains(string(output), "revoked") {
-			return fmt.Errorf("it gets %s", output)
-		}
-		return nil
-	})
+	south.refuses(north.Dir(), "thief")
 
 	// Damage that nobody is left to mend costs the cuts after it, and says so.
 	flip("*", func(size int) int { return size - 20 })
@@ -309,4 +305,42 @@ func TestALostGroupComesBackAsAPrefixOfItsHistory(t *testing.T) {
 		t.Errorf("the cut is of %v, and not between %v and %v", earlier, early, reached)
 	}
 	h.holdsPrefix(t, south.client(), earlier)
+}
+
+func TestRevocationsReachANewGroupWithoutShuttingOutItsReplicas(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	binary, files := must(cluster.Build(t.TempDir())), t.TempDir()
+	north := start(t, cluster.Options{Binary: binary, Replicas: 3})
+	north.run("cert", "issue", "thief", "--read-all-keys", "--dir", north.Dir())
+	south := start(t, cluster.Options{Binary: binary, Replicas: 3, Authority: north.Dir()})
+	north.run("put", "k", "v")
+	north.run("cert", "revoke", "thief", "--dir", north.Dir())
+	north.run("cert", "revoke", "r3", "--dir", north.Dir())
+	mirror := north.as(north.Dir(), "client", "mirror", files)
+	must(0, mirror.Start())
+	defer func() { _, _ = mirror.Process.Kill(), mirror.Wait() }()
+	north.run("restore", files, "--check")
+
+	south.await("the restore holds the list back", func() error {
+		if output, err := south.try("restore", files); err == nil {
+			t.Fatal(output)
+		} else if !strings.Contains(output, "the keys are restored") || !strings.Contains(output, "revokes r3") {
+			return fmt.Errorf("%w: %s", err, output)
+		}
+		return nil
+	})
+	south.run("restore", files, "--revocations-only", "--dir", south.Dir())
+	south.refuses(north.Dir(), "thief")
+	south.Kill(0) // so that r3 is needed
+	south.run("put", "k", "w")
+}
+
+func (r region) refuses(dir, name string) {
+	r.await(name+" is refused", func() error {
+		if output, _ := r.as(dir, name, "get", "k").CombinedOutput(); !strings.Contains(string(output), "revoked") {
+			return fmt.Errorf("it gets %s", output)
+		}
+		return nil
+	})
 }
