@@ -21,8 +21,52 @@
 **Choice.** One request, `MirrorRequest`, which changes no state and no format. One goroutine asks, and appends each piece as the replica sent it. Labels in the clear chain the pieces by checksum and by cursor,
 so the mirror finds a damaged file, or a cursor that was corrupted in its own memory, with no key. A second goroutine reads that chain again and again, and is the only one that deletes.
 
-**Wrong guesses.** We meant to hand a group the mirror's list of revocations as it is. But a list names replicas by seat, in every group of an authority: revoking r2 in the north would shut out r2 in the south.
+**Wrong guesses.** One is under "Large deletions". We also meant to hand a group the mirror's list of revocations as it is. But a list names replicas by seat, in every group of an authority: revoking r2 in the north would shut out r2 in the south.
 So `restore` holds such a list back, unless it is given the authority to sign it again.
+
+## Large deletions
+
+The lag reached 4.8 and 5.1 s when 500,000 keys were deleted. We took that for the cost of reading them. A trace showed that those 23 pieces took 0.6 s. For the rest, the group refused to cut at all,
+as it refuses a backup while it clears keys away in slices, since later slices fall behind the cursor. Now a piece names what is left of the deletion, and the reader applies that to all earlier pairs.
+The lag is then at most 0.69 to 0.87 s. The price is that such a cut's size cannot be checked.
+
+## Restoring through every replica
+
+The replica that gets a step sends it to eight others. These runs had nine replicas and their relays on four cores, with links of 100 Mbit/s. The last column counts from the command to the first write.
+
+| steps | state | times its time on one link |
+| --- | --- | --- |
+| one at a time, through one replica | 34 MB | 8.5 |
+| of 1.25 MiB, up to two through each | 228 MB | 2.9 |
+| of 256 KiB, up to four through each | 135 MB | 1.6, of which the steps took about 1.15 |
+| the same | 339 MB | 1.8, beside a test on the same cores; and 2.2 |
+
+We did not find out why the larger state is slower. The cores are the first suspect: in simulated time, with only the links, the same code takes 0.93.
+
+## What a cut costs the group
+
+The target of 10% on the p99 is missed: 51 to 53 ms became 57, 60, 70 and 82. A fifth run, which shared its cores with a test, gave 92. All processes shared four cores, so that includes the mirror's own work.
+What stands in the way is that a piece is one read, which runs twice while the replica's log waits. These are medians of nine, on 300,000 keys of 256 bytes:
+
+| a piece with | ms |
+| --- | --- |
+| nothing | 0.02 |
+| 3,500 changed keys | 23 |
+| 1 MiB of a base | 5 |
+| no change, among 20,000 leases | 3.4 |
+| the same, and 20,000 producers | 7.4 |
+| 200,000 leases and 20,000 producers | 49 |
+
+Smaller pieces would shorten the waits, but a piece of fixed size may never catch up with a busy group. Sums of leases that the state keeps would spare the scans, and change the format. Neither was built.
+
+## Overload
+
+The mirror has no priority, since anybody who may read all keys could claim it. It has one call in flight, and repeats a refused one after 50 ms or more. When three replicas were offered
+90,000 ops/s and served 46,000, its lag was 0.36 s, and at most 1.3, in one run.
+
+## Revert
+
+`revert` compares two cuts, or a cut and the present, and guards each write by the key's revision. It keeps the rule of `restore --prefix` for counters, since a producer's record does not name its keys.
 
 ## What it does not check
 
