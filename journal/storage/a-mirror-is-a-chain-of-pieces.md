@@ -45,7 +45,8 @@ We did not find out why the larger state is slower. The cores are the first susp
 
 ## What a cut costs the group
 
-The target of 10% on the p99 is missed: 51 to 53 ms became 57, 60, 70 and 82. A fifth run, which shared its cores with a test, gave 92. All processes shared four cores, so that includes the mirror's own work.
+The target of 10% on the p99 is missed: 51 to 53 ms became 57, 60, 70 and 82. A fifth run, which shared its cores with a test, gave 92.
+During a sixth, other programs took the cores: the p99 was 101 ms with no mirror, and with one over 1% failed and the lag reached 3.9 s. We cannot say how much of that was the mirror's. All processes shared four cores, so that includes the mirror's own work.
 What stands in the way is that a piece is one read, which runs twice while the replica's log waits. These are medians of nine, on 300,000 keys of 256 bytes:
 
 | a piece with | ms |
