@@ -23,7 +23,9 @@ func (c consent) suitsReserve(state *pb.StatusResponse, summary *pb.Summary, own
 }
 
 func (r *run) drill(summary *pb.Summary, pages backup.Pages) error {
-	if _, err := backup.Drill(r.ctx, r.Ask, summary, pages); err != nil {
+	lanes, closeLanes := r.lanes()
+	defer closeLanes()
+	if _, err := backup.Drill(r.ctx, backup.Spread(r.Ask, lanes), summary, pages); err != nil {
 		return err
 	}
 	return r.print(struct {
