@@ -49,6 +49,7 @@ type shared struct {
 	chunks  []slotChunk
 	queued  []byte // their bytes
 	misses  uint64
+	read    int64 // for those, since the last tick
 	waited  time.Duration
 	waiting bool
 	// inheriting is set while the store may yet find chunks in an old store's memory.
@@ -246,7 +247,7 @@ func (p pager) Chunk(slot uint32, hash checksum.Hash) []byte {
 }
 
 func (p pager) noteMiss(chunk []byte) {
-	p.share(func(h *shared) { h.misses++ })
+	p.share(func(h *shared) { h.misses, h.read = h.misses+1, h.read+int64(len(chunk))+disk.Block })
 	p.warm.addChunk(chunk)
 	p.progress()
 }

@@ -339,6 +339,25 @@ func TestBackgroundUsesAThrottledDiskFullyAndStopsItOnlyBriefly(t *testing.T) {
 	}
 }
 
+func TestBackgroundLeavesRequestsTheirBytesOfACheapDisk(t *testing.T) {
+	const step, bytes = time.Millisecond, 128 << 10
+	v := newSaver(t, 9)
+	for asked, want := range map[int64]int64{0: cheapRate, 16 << 20: cheapRate - 16<<20, 64 << 20: bytes * int64(time.Second/step) / (1 + maxStretch*int64(ToSomeRequests))} {
+		start, _ := v.resume(v.dirs[0])
+		var now time.Duration
+		var swept int64
+		start.clock = func() time.Duration { return now }
+		for (pager{start}).beginWait(); now < time.Minute; now += time.Millisecond {
+			start.shared.read = asked / 1000
+			start.Tick(false, ToSomeRequests)
+			start.InSpareTime(func() { now, swept, start.warmer.read = now+step, swept+bytes, start.warmer.read+bytes+asked/1000 })
+		}
+		if got := swept / 60; got < want*9/10 || got > want*11/10 {
+			t.Errorf("beside %d bytes a second it reads %d, and not %d", asked, got, want)
+		}
+	}
+}
+
 // The map is told of the cleaner's moves only when their file goes, and a crash loses the list of them.
 func TestMapLearnsOfTheMovesBeforeACrash(t *testing.T) {
 	v := newSaver(t, 10)

@@ -18,6 +18,9 @@ const (
 	// mean of about so many steps. A throttled disk is quick until its budget is spent, and then stops everybody:
 	// a long rest after that wastes the budget, and none before it spends the next all at once.
 	meanSteps = 32
+	// While requests wait, and all that is read comes to more than cheapRate bytes a second, it rests up to maxStretch times as
+	// long. A cheap disk is then seldom stopped. See journal/storage/warming-leaves-requests-their-share-of-the-disk.md.
+	cheapRate, maxStretch = 38 << 20, 3
 	// A rest lasts until a tick, so the background may be ahead or behind by a stint. It never owes rest for more than longestStep.
 	stint, longestStep = 12 * time.Millisecond, 500 * time.Millisecond
 	// calmTicks without a read show that the store has stopped reading, and is not just short of the processor.
@@ -37,8 +40,11 @@ type warmer struct {
 	misses   uint64       // the store's, at the last tick
 	// step is how long one takes on average, and rested when the rest that is owed will be over.
 	step, rested time.Duration
-	wary         uint8 // counts down the calmTicks
-	deference    Deference
+	// read is the bytes that anybody has read since the last step, and due how long a cheap disk takes over those on average.
+	read      int64
+	due       time.Duration
+	wary      uint8 // counts down the calmTicks
+	deference Deference
 }
 
 // Deference is how much of the disk's time the background leaves to others, as a multiple of its own.
@@ -55,7 +61,10 @@ const (
 // Tick marks the passing of 25 ms. Busy says that somebody other than the store waits for the disk.
 func (t *Start) Tick(busy bool, deference Deference) {
 	w := &t.warmer
-	t.share(func(h *shared) { busy, w.misses = busy || h.misses != w.misses || h.waiting, h.misses })
+	t.share(func(h *shared) {
+		busy, w.misses = busy || h.misses != w.misses || h.waiting, h.misses
+		w.read, h.read = w.read+h.read, 0
+	})
 	if w.wary = min(max(w.wary, 1), calmTicks) - 1; busy {
 		w.wary = calmTicks
 	}
@@ -76,7 +85,13 @@ func (t *Start) InSpareTime(step func()) bool {
 		w.step = took
 	}
 	w.step = min(max(w.step+(took-w.step)/meanSteps, 0), longestStep)
-	w.rested += took + time.Duration(w.deference)*w.step
+	due := time.Duration(min(max(w.read, 0), cheapRate)) * time.Second / cheapRate
+	w.due, w.read = min(max(w.due+(due-w.due)/meanSteps, 0), longestStep), 0
+	rest := time.Duration(w.deference) * w.step
+	if w.deference == ToSomeRequests {
+		rest = min(max(w.due-w.step, rest), maxStretch*rest)
+	}
+	w.rested += took + rest
 	return true
 }
 
@@ -92,7 +107,7 @@ func (t *Start) Step() (more bool) {
 		if !t.mapIsRead() {
 			t.readMap()
 		} else {
-			w.sweptAll = !w.sweep.Step(t.slice/4, t.deliver)
+			w.sweptAll, w.read = !w.sweep.Step(t.slice/4, t.deliver), w.read+int64(t.slice/4)
 		}
 	})
 }
