@@ -111,6 +111,7 @@ below](#terms) at hand. Then, for the main ideas in half an hour:
 | [A replica saves a sealed state for itself after every few thousand changed chunks](storage/save-a-sealed-state-every-few-thousand-chunks.md) | The replay was 16 s of a cold start's 20. |
 | [A state that goes wrong is resumed from its savepoint, in the memory that it had](storage/resume-a-wrong-state-from-its-savepoint.md) | Nearly all the right bytes are in the wrong state. |
 | [Cold chunks are read abreast, and warming is paced by means](storage/read-cold-chunks-abreast.md) | The state machine waited for the disk thousands of times a second. |
+| [Warming leaves requests their share of the disk, and cold chunks do not cross the links](storage/warming-leaves-requests-their-share-of-the-disk.md) | The disk alone allows about 95% of the load at 15 s. Sending chunks ahead of writes was built, and not kept. |
 | [History is an undo log: it keeps the values that writes replaced](storage/history-is-an-undo-log.md) | It stores no value twice, and gives transactions their rollback. |
 | [A lease ends by a majority's vote, and a session refuses what it has forgotten](storage/leases-end-by-majority-vote.md) | No single clock can end a lease, and no late retry is applied twice. |
 | [The ages of leases are replicated, in cohorts, so that they survive a restart](storage/replicate-the-ages-of-leases.md) | "At least this long has passed" stays true for ever, so ages can be replicated without a clock. |
@@ -144,6 +145,7 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [A replica that is being refilled has one fetch of the log outstanding at a time](healing/one-log-fetch-at-a-time-in-a-refill.md) | On a slow link a refill never ended, for four causes, each hidden by the one before. |
 | [A slow fetcher settles on one checkpoint, and its peers keep that checkpoint](healing/settle-on-one-checkpoint-to-fetch.md) | A replica that always fetches the newest checkpoint never completes any. |
 | [A refill is served from memory, compressed, and with two requests waiting at each source](healing/refill-from-memory-in-the-links-spare-time.md) | The fetcher cannot keep a queue short, but the transport can. |
+| [A reset's refill is left as it is](healing/a-resets-refill-is-left-as-it-is.md) | The first fetcher's link is already full. Two remedies were not kept. |
 | [Repairs rest together, to tell a busy machine's delays from their own queue](healing/repairs-rest-together.md) | On a busy machine a refill took ten times its floor. A connection that measures alone takes the others' queue for the machine's. |
 | [A malformed chunk counts as corrupt, and no copy of the configuration goes unchecked](healing/a-malformed-chunk-counts-as-corrupt.md) | A bit that flips during a write is hashed as good. |
 | [A checkpoint that nobody can load counts as lost](healing/a-checkpoint-that-nobody-can-load-is-lost.md) | Every hash can be right while the chunks' ranges overlap. |
@@ -272,7 +274,7 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [A straggler's batch is fetched at once, and the leader does not hold it back](speed/fetch-a-stragglers-batch-at-once.md) | Lost packets do more harm than a cut. Two of three remedies were removed again. |
 | [Stragglers get no batches while requests take twice as long as usual](speed/stragglers-get-no-batches-in-trouble.md) | A fixed limit would starve a distant replica. |
 | [A straggler's successor is chosen by a longer record, and may give way at once](speed/choose-a-successor-by-its-record.md) | A lossy link is prompt most of the time. Three other remedies were not kept. |
-| [A connection that loses packets asks for BBR and for quick resends](speed/a-lossy-connection-asks-for-bbr.md) | Either alone is not enough. |
+| [A connection that loses packets asks for BBR and for quick resends](speed/a-lossy-connection-asks-for-bbr.md) | BBR alone is not enough. |
 
 ## Testing and measuring
 
