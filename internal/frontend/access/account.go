@@ -26,11 +26,22 @@ func (l Limits) orDefaults() Limits {
 // the HTTP port have enough.
 const spareDescriptors = 640
 
-func maxConnections() int64 {
+func allowedDescriptors() int64 {
 	descriptors := syscall.Rlimit{Cur: 1 << 20}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors) // then memory is the only limit
-	allowed := int64(min(descriptors.Cur, 1<<20))
+	return int64(min(descriptors.Cur, 1<<20))
+}
+
+func maxConnections() int64 {
+	allowed := allowedDescriptors()
 	return max(allowed-spareDescriptors, allowed/2)
+}
+
+// LastDescriptor is the highest that a client's socket may have. A count of callers cannot keep the rest free: a socket
+// outlives its caller while the loop is behind, and a large state has many files. But the kernel gives out the lowest that is free.
+func LastDescriptor() int {
+	allowed := allowedDescriptors()
+	return int(allowed - (allowed-maxConnections())/4)
 }
 
 // CallBytes is what an open call costs while idle, in heap and stacks, as measured.

@@ -130,3 +130,15 @@ func takeAllTurns(port *Listener) (giveOne func()) {
 	port.turns.free = 0
 	return port.turns.release
 }
+
+func TestClientsNeverTakeTheLastDescriptors(t *testing.T) {
+	var refused atomic.Int32
+	_, address := start(t, Config{Backend: newBackend(t), lastDescriptor: 2, Full: func() { refused.Add(1) }})
+	if err := greeting(dialFrom(t, 2, address)); err == nil {
+		t.Error("a client was given one")
+	}
+	// The port takes one connection after another, so the refusal has been counted by then.
+	if err := greeting(dialFrom(t, 1, address)); err != nil || refused.Load() != 1 {
+		t.Errorf("the replica's own probe got %v, after %d refusals", err, refused.Load())
+	}
+}

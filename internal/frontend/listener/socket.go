@@ -67,8 +67,15 @@ func (l *Listener) enter(conn net.Conn) *socket {
 func (s *socket) LocalAddr() net.Addr { return &s.address }
 func (s *socket) Close() error        { return s.address.Caller.Close() }
 
-func (s *socket) descriptor() (descriptor int) {
-	_ = s.raw.Control(func(fd uintptr) { descriptor = int(fd) }) // it fails only if the socket is closed
+func (s *socket) descriptor() int { return descriptorOf(s.Conn.Conn) }
+
+// descriptorOf returns 0 for what is closed, or is no socket.
+func descriptorOf(conn net.Conn) (descriptor int) {
+	if bare, ok := conn.(syscall.Conn); ok {
+		if raw, err := bare.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { descriptor = int(fd) })
+		}
+	}
 	return descriptor
 }
 
