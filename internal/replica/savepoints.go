@@ -17,7 +17,7 @@ type Savepoints struct {
 	// From is the size in bytes below which a state gets none, since it is soon loaded.
 	From int64
 	// Chunks is how many chunks change between two savepoints, and so about how many a start must read to
-	// replay the log, beside those that change all the time: see [merkle.Store.Changed]. If it is zero, there is a savepoint only at each checkpoint.
+	// replay the log. If it is zero, there is a savepoint only at each checkpoint.
 	Chunks int
 }
 

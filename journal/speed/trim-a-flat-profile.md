@@ -58,3 +58,6 @@ So the trims about pay for the tallies, and applying is no cheaper than it was. 
 
 A start replays the log since the last savepoint, so that log is longer. It reads no more chunks that the load would not have wanted at once.
 A load that only ever changes the same 6,000 to 18,000 chunks now gets savepoints only at checkpoints, as one with fewer always did.
+
+*Since then* rarer savepoints were taken out again, and are kept as [a patch](rarer-savepoints.patch). With them `TestSalvagePrefersAnOlderCheckpointAndItsLogToOneThatIsUnfinished` could not set its case up, since the
+survivor's checkpoint fitted its full disk. Other sizes of that disk pass, but not in any order, so to pick one would have been to tune the test. The gain was about 15% of the checkpointer, or 2 to 4% of a replica, and a start's replay was longer.

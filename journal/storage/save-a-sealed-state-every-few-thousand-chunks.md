@@ -13,7 +13,7 @@
 
 **Wrong guesses.** That a replica which serves is done. It was asked for more cold chunks than its disk could read, and every request then waited behind those until it timed out. And that savepoints cost a checkpoint nothing.
 
-*Since then* [cold chunks are read abreast](read-cold-chunks-abreast.md), and the ration and the leases go by longer waits. [Chunks that the last savepoint had too](../speed/trim-a-flat-profile.md) no longer count.
+*Since then* [cold chunks are read abreast](read-cold-chunks-abreast.md), and the ration and the leases go by longer waits.
 
 ## The runs
 

@@ -36,26 +36,3 @@ func TestLongChunksCountForSeveralChanges(t *testing.T) {
 		t.Errorf("it counts for %d", s.Changed())
 	}
 }
-
-func TestRecurringChunksCountForAThird(t *testing.T) {
-	s := New(Options{Key: testKey})
-	rewrite := func(from, to uint64) (changed int) {
-		for n := from; n < to; n++ {
-			s.Put(benchKey(nil, n), make([]byte, DefaultChunkSize*3/4)) // a chunk each
-		}
-		return s.Changed()
-	}
-	rewrite(0, 100)
-	s.Cut(true, 0)
-	rewrite(0, 30)
-	s.Cut(false, 0)
-	if again, more := rewrite(0, 30), rewrite(30, 50); again != 10 || more != 20 {
-		t.Errorf("the same 30 count for %d, and with 20 others for %d", again, more)
-	}
-	s.Cut(false, 0)
-	rewrite(60, 90)
-	cut := s.Cut(false, 0)
-	if s.Uncut(cut); s.Changed() != 30 {
-		t.Errorf("the 30 of a cut that is taken back count for %d", s.Changed())
-	}
-}
