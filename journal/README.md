@@ -199,6 +199,7 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [The clients of one process take turns to connect](clients/clients-of-a-process-take-turns-to-connect.md) | Each late call began a handshake, which made the next call late. |
 | [Bear a long queue while it may pass, and keep it short in an overload](clients/bear-a-queue-until-it-lasts.md) | Retries and copies kept a group behind for good, and one fixed aim throttled a slow group. |
 | [One rule for overload: a call's age, and the work ahead of it, must fit a budget](clients/one-rule-for-overload.md) | The real queue was in the sockets. A slow group and a full one look the same until the queue is drained. |
+| [A wave of reconnects must not feed itself](clients/a-wave-must-not-feed-itself.md) | On separate machines, five survivors lost their own 50,000 clients. |
 | [Drain the queue to a third whenever waits stay near the budget](clients/drain-a-third-of-the-queue.md) | A group whose own delay was about the budget never left an overload. |
 | [In an overload, a client repeats only one call for every ten answers](clients/repeat-a-tenth-of-calls-in-an-overload.md) | No limit within one client bounds a fleet of processes. |
 | [While its home is at work, a Go client makes one connection at a time](clients/make-few-connections-in-an-overload.md) | An overload makes a whole fleet's calls late at once, and every scout was a handshake. |

@@ -3,6 +3,7 @@ package local
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/consensus"
@@ -77,6 +78,25 @@ func (b *Backend) groupReady(view *consensus.View) error {
 		return fmt.Errorf("%s: no majority has caught up yet", view.State)
 	}
 	return nil
+}
+
+var _ backend.Patient = (*Backend)(nil)
+
+// slowElection is how much longer than usual an election takes among replicas that are short of processor time.
+const slowElection = 3 * time.Second
+
+// Grace implements [backend.Patient]. A replica that hears a majority, of whom none could serve either, keeps its clients through
+// a slow election. Their handshakes elsewhere would starve the voters into another one.
+func (b *Backend) Grace() time.Duration {
+	view, members := b.host.View(), b.config.Manifest().Membership()
+	switch view.State {
+	case consensus.StateElecting, consensus.StateCatchingUp, consensus.StateServing:
+		if members.SparesMajority(view.Absent|view.Stalled) && !members.IsMajority(view.Led) {
+			return slowElection
+		}
+	default:
+	}
+	return 0
 }
 
 // stalled reports whether full or failing disks are the reason that there is no leader.

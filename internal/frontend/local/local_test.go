@@ -81,6 +81,25 @@ func TestForwardedWritesDoNotShutOutAReplicasOwn(t *testing.T) {
 	}
 }
 
+func TestClientsAreKeptOnlyWhileNoOtherReplicaIsBetterOff(t *testing.T) {
+	for name, c := range map[string]struct {
+		view consensus.View
+		kept bool
+	}{
+		"a bare majority elects":  {consensus.View{State: consensus.StateElecting, Absent: 0b11000}, true},
+		"it has just elected":     {consensus.View{State: consensus.StateCatchingUp, Absent: 0b11000, Led: 0b00011}, true},
+		"the others are led":      {consensus.View{State: consensus.StateElecting, Led: 0b11100}, false},
+		"it is cut off":           {consensus.View{State: consensus.StateIsolated, Absent: 0b11100}, false},
+		"it is in doubt":          {consensus.View{State: consensus.StateDoubt, Absent: 0b10000}, false},
+		"too many disks are full": {consensus.View{State: consensus.StateElecting, Absent: 0b10000, Stalled: 0b00110}, false},
+	} {
+		f, h := newBackend(5)
+		if h.view = c.view; (f.Grace() > 0) != c.kept {
+			t.Errorf("%s: the grace is %v", name, f.Grace())
+		}
+	}
+}
+
 func TestFullDisksAreNamedInTheRefusal(t *testing.T) {
 	for stalled, refused := range map[protocol.Seats]bool{0b010: false, 0b110: true} {
 		f, h := newBackend(3)

@@ -40,7 +40,7 @@ type retry struct {
 
 func (b *Broker) waitOutBlackouts(remote backend.Remote) {
 	strict := &b.blackout.strict
-	strict.ready, strict.life, strict.grace, b.outage.grace = b.backend.Ready, b.life, remote.Grace, remote.Grace
+	strict.ready, strict.life, strict.grace = b.backend.Ready, b.life, remote.Grace
 	strict.end()
 	b.outage.ready = func() error {
 		if remote.Blackout() {

@@ -123,6 +123,9 @@ func newBroker(source backend.Backend, decode func([]byte) (kvapi.Changes, error
 	}
 	b.life, b.stop = context.WithCancelCause(context.Background())
 	b.outage.ready, b.outage.life = source.Ready, b.life
+	if patient, ok := source.(backend.Patient); ok {
+		b.outage.grace = patient.Grace
+	}
 	if b.remote, _ = source.(backend.Remote); b.remote != nil {
 		b.waitOutBlackouts(b.remote)
 	}
