@@ -119,7 +119,20 @@ func (k *endingKeeper) of(lease int64) *ending {
 	return nil
 }
 
+// onlyLeasesEnd reports whether an entry is an earlier program's, and finds no range ending. Its requests must not look for one then,
+// or they would be charged more than they were. It comes before the entry's run, whose charges depend on every access.
+func (k *endingKeeper) onlyLeasesEnd(batches []Batch) bool {
+	if len(batches) == 0 || k.store.Incomplete() || slices.ContainsFunc(batches, func(b Batch) bool { return !b.Unsliced }) {
+		return false
+	}
+	from := records.append(endingRows().from)
+	return !k.holdsRows(span{from, afterPrefix(from)})
+}
+
 func (k *endingKeeper) ranges() []ending {
+	if k.rangeless {
+		return nil
+	}
 	all, count := k.all(), 0
 	for count < len(all) && all[count].lease == 0 {
 		count++

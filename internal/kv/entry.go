@@ -20,12 +20,13 @@ type Batch struct {
 }
 
 // apply executes an entry: its requests, and then the upkeep that they leave.
-func (m *Machine) apply(batches []Batch, keepSeat int, queued bool) (outcome Outcome) {
+func (m *Machine) apply(batches []Batch, keepSeat int, queued, onlyLeasesEnd bool) (outcome Outcome) {
 	tx := m.tx
 	if m.begin(); tx.salvage != nil && !m.salvage.resume() {
 		return Outcome{Epoch: uint64(tx.meta.epoch), Index: uint64(tx.meta.index), NeedsReset: true}
 	}
 	tx.store.StartMeter(m.Progress, tx.expectedWork())
+	tx.rangeless = onlyLeasesEnd
 	tx.joinRun(queued)
 	if m.history.isOverdue() {
 		tx.share = expense{-1, -1}

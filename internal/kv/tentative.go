@@ -9,7 +9,8 @@ import "slices"
 // ApplyTentatively applies an entry that may never be committed. Its claims prove nothing yet, so they buy the timers no
 // time until they are passed to [Machine.Credit]. A queued entry gets only what the entries before it have left: see ration.go.
 func (m *Machine) ApplyTentatively(batches []Batch, keepSeat int, queued bool) (outcome Outcome, claims [][]byte) {
-	m.tx.store.Run(func() { outcome = m.apply(batches, keepSeat, queued) })
+	onlyLeasesEnd := m.endings.onlyLeasesEnd(batches)
+	m.tx.store.Run(func() { outcome = m.apply(batches, keepSeat, queued, onlyLeasesEnd) })
 	claims, m.claims = m.claims, nil
 	return outcome, claims
 }

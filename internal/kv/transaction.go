@@ -28,6 +28,7 @@ type transaction struct {
 	unlisted   bool
 	sweptBytes int64
 	slicing    bool   // the current batch is not Unsliced
+	rangeless  bool   // see endingKeeper.onlyLeasesEnd
 	reading    bool   // so the store does not change
 	counts     counts // see reread.go
 
@@ -47,7 +48,7 @@ func (tx *transaction) begin() {
 	tx.store.StartMeter(nil, 0)
 	tx.limits = tx.given.orDefaults()
 	tx.meter = meter{share: expense{tx.limits.ShareWork, tx.limits.ShareBytes}}
-	tx.salvage, tx.client, tx.slicing, tx.request.endings = nil, 0, false, nil
+	tx.salvage, tx.client, tx.slicing, tx.rangeless, tx.request.endings = nil, 0, false, false, nil
 	tx.changes, tx.unlisted, tx.sweptBytes = reuse(tx.changes), false, 0
 	tx.reading, tx.counts = false, counts{list: tx.counts.list[:0]}
 }
