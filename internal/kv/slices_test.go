@@ -2,7 +2,6 @@ package kv
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -18,11 +17,18 @@ import (
 // tinySlices have two small keys each, and a deletion of four is divided.
 const tinySlices = 1400
 
-// inKeyOrder sorts each revision's events, since a key that is swept out of turn has its event early.
+func byKey(a, b *pb.Event) int { return bytes.Compare(a.Kv.Key, b.Kv.Key) }
+
+// inKeyOrder sorts each revision's events, since a key that is swept out of turn has its event early. It leaves the order of the revisions.
 func inKeyOrder(events []*pb.Event) []*pb.Event {
-	return slices.SortedStableFunc(slices.Values(events), func(a, b *pb.Event) int {
-		return cmp.Or(cmp.Compare(a.Kv.ModRevision, b.Kv.ModRevision), bytes.Compare(a.Kv.Key, b.Kv.Key))
-	})
+	events = slices.Clone(events)
+	for first, end := 0, 1; end <= len(events); end++ {
+		if end == len(events) || events[end].Kv.ModRevision != events[first].Kv.ModRevision {
+			slices.SortStableFunc(events[first:end], byKey)
+			first = end
+		}
+	}
+	return events
 }
 
 func (r rig) sweepAll() {
@@ -198,12 +204,26 @@ func TestNoEntryOfALargeDeletionDoesMuch(t *testing.T) {
 	}
 }
 
+func TestOnlyAKeyThatIsWrittenAgainHasItsDeletionOutOfOrder(t *testing.T) {
+	for lease, removal := range []any{deleteLarge, &pb.LeaseRevokeRequest{Id: 1}} {
+		r := withLargeRange(t, Limits{})
+		r.must(grant(1, MaxTTL))
+		r.fill(1000, onLease(1, 10))
+		revision, again := int64(r.do(removal).Header.Index), fmt.Sprint(lease, "/0000900")
+		r.must(put(again, ""))
+		r.sweepAll()
+		others := slices.DeleteFunc(r.must(since(revision)).GetHistory().Events, func(e *pb.Event) bool { return string(e.Kv.Key) == again })
+		if len(others) != 999 || !slices.IsSortedFunc(others, byKey) {
+			t.Errorf("%v gave %d other events: %.300v", removal, len(others), others)
+		}
+	}
+}
+
 func TestALogOfAnEarlierProgramStillDeletesAtOnce(t *testing.T) {
 	r := withLargeRange(t, Limits{})
 	r.must(grant(1, MaxTTL))
 	r.fill(1000, onLease(1, 10))
-	batch := batchOf(deleteLarge, &pb.LeaseRevokeRequest{Id: 1})
-	batch.Unsliced = true
+	batch := unsliced(batchOf(deleteLarge, &pb.LeaseRevokeRequest{Id: 1}))
 	if changes, err := DecodeChanges(r.Apply([]Batch{batch}, 0).Changes); err != nil || len(changes.Events) != 2000 || r.totals().Keys != 1 {
 		t.Error(err, r.totals())
 	}
