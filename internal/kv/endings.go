@@ -184,7 +184,9 @@ func (k *endingKeeper) liveAt(key []byte, r *Record, revision int64) bool {
 		return r.Live()
 	}
 	e := k.ofKey(key, r)
-	return e == nil || revision < e.next.Revision
+	live := e == nil || revision < e.next.Revision
+	k.request.metUnswept = k.request.metUnswept || !live
+	return live
 }
 
 // awaitSweep fails a request that needs the rows of a lease to be gone, if it has ended.

@@ -251,6 +251,18 @@ func TestALargeDeletionMakesRoomInAFullQuota(t *testing.T) {
 	r.must(large)
 }
 
+func TestAReadThatPassesOverTooManyUnsweptKeysMayBeRepeated(t *testing.T) {
+	r := withLargeRange(t, Limits{})
+	r.must(deleteLarge)
+	r.tx.given.Work = 8000 // of which a client with prefixes gets a sixteenth
+	if got := r.as(OwnerOf("alice"), get("0/", "00")); got != "BUSY" {
+		t.Error(got)
+	}
+	if r.sweepAll(); r.as(OwnerOf("alice"), get("0/", "00")) != "of 0" {
+		t.Error("the range is not empty")
+	}
+}
+
 func TestTheSlicesOfARangeAreChargedToWhoeverDeletedIt(t *testing.T) {
 	r, alice := withLargeRange(t, Limits{HistoryBytes: 100_000}), OwnerOf("alice")
 	r.tx.given.SliceBytes = 200_000

@@ -68,6 +68,8 @@ type request struct {
 	// endings is nil until the request needs them. ending is nil unless its deletions are a slice of one.
 	endings []ending
 	ending  *ending
+	// metUnswept says that it has spent work on a key that it may not see.
+	metUnswept bool
 	// sweptKeys and maxSlice are for slices.go, and so is continues, which says that another operation follows the current one.
 	sweptKeys, maxSlice int64
 	continues           bool
