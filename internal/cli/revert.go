@@ -81,11 +81,14 @@ func (v *reversion) revert() error {
 	if err != nil {
 		return err
 	}
+	// Times such as 10m mean something else in a second run.
+	again := "--to " + mirror.Time(cut)
 	var after map[string]client.Entry
 	if !until.IsZero() {
 		if after, _, _, err = v.readCut(until); err != nil {
 			return err
 		}
+		again += " --until " + mirror.Time(until)
 	}
 	now := map[string]client.Entry{}
 	err = new(getOptions).each(v.run, client.Prefix(v.args[0]), func(entry client.Entry, _ client.Stamp) error {
@@ -113,9 +116,9 @@ func (v *reversion) revert() error {
 	if v.dryRun {
 		format = "back to %s: would create %d keys, change %d and delete %d; skip %d that have changed again, and leave %d"
 		v.count(undos)
-	} else if err := v.apply(undos); err != nil {
-		return fmt.Errorf("%s\nAt least %d of %d keys were put back. Run it again with --to %s for the rest", err.Error(), // whose advice is of one write
-			v.counts[actionCreate]+v.counts[actionChange]+v.counts[actionDelete], len(undos), mirror.Time(cut))
+	} else if err := v.apply(undos, again); err != nil {
+		return fmt.Errorf("%s\nAt least %d of %d keys were put back. Run it again with %s for the rest", err.Error(), // whose advice is of one write
+			v.counts[actionCreate]+v.counts[actionChange]+v.counts[actionDelete], len(undos), again)
 	}
 	c := v.counts
 	return v.print(c, format, mirror.Time(cut), c[actionCreate], c[actionChange], c[actionDelete], c[actionSkip], c[actionLeave])
@@ -223,7 +226,10 @@ func (v *reversion) count(undos []undo) {
 }
 
 // apply begins with what frees room, since the mistake may have filled the quota.
-func (v *reversion) apply(undos []undo) error {
+func (v *reversion) apply(undos []undo, again string) error {
+	if len(undos) > 1 {
+		v.warn("if this is cut short, run it again with %s", again)
+	}
 	slices.SortStableFunc(undos, func(a, b undo) int { return cmp.Compare(min(max(a.growth, 0), 1), min(max(b.growth, 0), 1)) })
 	for len(undos) > 0 {
 		count := 0

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"context"
 	"fmt"
+	"regexp"
 	"sync"
 	"testing"
 
@@ -48,6 +50,43 @@ func TestRevertUndoesOnlyWhatHappenedBetweenItsTimes(t *testing.T) {
 	group.ID++
 	other.SetGroup(group)
 	expect(t, revert, "error: the mirror is of group .*")
+}
+
+// interrupting ends a command at its first transaction, and drops that.
+type interrupting struct {
+	backend.Backend
+	interrupt func()
+}
+
+func (i interrupting) Submit(request backend.Request, done func(backend.Reply, error)) {
+	if opened, _ := pb.UnwrapRequest(request.Wrapped); opened.GetTxn() != nil {
+		i.interrupt()
+		done(backend.Reply{}, context.Canceled)
+		return
+	}
+	i.Backend.Submit(request, done)
+}
+
+func TestRevertThatIsCutShortGivesBothItsTimes(t *testing.T) {
+	writeKeys(t)
+	g := startGroup(t)
+	catchUp := startMirror(t)
+	to := catchUp()
+	expect(t, "put s/mistake bad", "OK.*")
+	until := catchUp()
+	expect(t, "put s/later good", "OK.*")
+
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	g.Set(nativetest.Faults{Instead: interrupting{g.Backend, interrupt}})
+	output := keelhaul(ctx, "revert", "s/", "--from", "files", "--to", to, "--until", until)
+	advice := regexp.MustCompile(`again with (.*) for the rest`).FindStringSubmatch(output)
+	if advice == nil {
+		t.Fatal(output)
+	}
+	g.Set(nativetest.Faults{})
+	expect(t, "revert s/ --from files "+advice[1], "delete s/mistake\nback to .*")
+	expect(t, "get s/ --prefix", "s/later\tgood")
 }
 
 // racing has a key written just before the first transaction.
