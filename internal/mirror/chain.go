@@ -20,8 +20,8 @@ func chain(files []file) iter.Seq2[*frame, error] {
 		var ending error
 		for i, f := range files {
 			before := ending
-			if ending = nil; before == nil && i > 0 && f.number != files[i-1].number+1 {
-				before = damage(f.path, "the file before it is missing")
+			if ending = nil; before == nil && i > 0 {
+				before = f.follows(files[i-1])
 			}
 			for next, err := range f.frames() {
 				switch {
@@ -32,6 +32,9 @@ func chain(files []file) iter.Seq2[*frame, error] {
 						return
 					}
 				case last != nil && next.From == nil && (before == nil || errors.Is(before, errTorn)):
+					if err := missingFromBase(files[i:]); err != nil {
+						yield(nil, err)
+					}
 					return
 				default:
 					yield(nil, cmp.Or(before, damage(f.path, "it does not follow what is before it")))
@@ -49,6 +52,23 @@ func chain(files []file) iter.Seq2[*frame, error] {
 			yield(nil, ending)
 		}
 	}
+}
+
+// missingFromBase fails if the files after a gap lack one before their base closes. That may be the one which closed it.
+func missingFromBase(files []file) error {
+	for i := 1; i < len(files) && files[i-1].kind != closesBase; i++ {
+		if err := files[i].follows(files[i-1]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f file) follows(before file) error {
+	if f.number != before.number+1 {
+		return damage(f.path, "the file before it is missing")
+	}
+	return nil
 }
 
 // An opened frame has its piece.

@@ -142,6 +142,9 @@ func (f *follower) resume() error {
 	}
 	current := folders[len(folders)-1]
 	sound := f.writer.resume(current)
+	if f.last != nil && f.last.Recipients != 0 && len(f.Recipients) == 0 {
+		return fmt.Errorf("%s: %w; give --encrypt-to, or use another directory for a mirror in the clear", f.dir, backup.ErrEncrypted)
+	}
 	if f.adrift = f.last == nil; !sound {
 		f.noteDamage(damage(current.files[len(current.files)-1].path, "it does not end as it was written"))
 		return nil

@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -87,6 +88,27 @@ func TestAnEpochThatLosesNothingLeavesAGapAndAsksNothing(t *testing.T) {
 		if s.isCurrent(latest); s.figures.Gaps.Load() != 1 || s.figures.Losses.Load() != 0 || len(must(Survey(s.Dir))) != 2 {
 			t.Error(Survey(s.Dir))
 		}
+	})
+}
+
+func TestAFileThatIsMissingAfterAGapGivesNoOlderCut(t *testing.T) {
+	story(t, 1, func(t *testing.T, s *site) {
+		s.run(2 * time.Second)
+		before := must(s.read(latest))
+		s.open(kv.Reset{})
+		s.run(2 * time.Second)
+		s.run(time.Second)
+		files := s.files()
+		must(0, os.Remove(files[folder{files: files}.bases()[1].closes].path))
+		if cut, err := s.read(latest); !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), Time(before)) {
+			t.Error(cut, err)
+		}
+		if spans := must(Survey(s.Dir)); spans[len(spans)-1].Damage == nil {
+			t.Error(spans)
+		}
+		must(s.read(before))
+		s.run(5 * time.Second)
+		s.isCurrent(latest)
 	})
 }
 
@@ -290,6 +312,20 @@ func TestAnEncryptedMirrorGoesOnWithoutThePrivateKey(t *testing.T) {
 		s.Recipients, s.identities = []age.Recipient{second.Recipient()}, []age.Identity{second}
 		s.run(2 * time.Second)
 		s.isCurrent(latest)
+	})
+}
+
+func TestAnEncryptedMirrorDoesNotGoOnInTheClear(t *testing.T) {
+	story(t, 1, func(t *testing.T, s *site) {
+		s.Recipients = []age.Recipient{must(age.GenerateHybridIdentity()).Recipient()}
+		s.run(time.Second)
+		s.Recipients = nil
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		before := sizeOf(s.files())
+		if err := Follow(ctx, s.Options, new(Figures)); !errors.Is(err, backup.ErrEncrypted) || sizeOf(s.files()) != before {
+			t.Error(err, sizeOf(s.files())-before, "bytes were written")
+		}
 	})
 }
 
