@@ -141,6 +141,9 @@ func (s *source) printTrail(r *run, request *pb.AuditRequest) error {
 	} else if err != nil {
 		return err
 	}
+	if moment.Unswept() {
+		defer r.warn("a large deletion was being cleared away then, so the trail may lack some of its records")
+	}
 	defer r.warn("that is the trail as the mirror had it at %s", localTime(moment.Time.UnixMilli()))
 	return r.printTrail(request, func(context.Context, *pb.Request) (*pb.Response, error) {
 		return &pb.Response{Header: &pb.Header{Epoch: moment.Epoch}, Result: &pb.Response_Audit{Audit: &pb.AuditResponse{Records: records}}}, nil

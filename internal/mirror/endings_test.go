@@ -77,7 +77,7 @@ func TestLargeDeletionsHoldUpNoCut(t *testing.T) {
 				if got := keys(); !slices.EqualFunc(got, want, func(a, b *pb.KeyValue) bool { return proto.Equal(a, b) }) {
 					t.Fatalf("at %s it has %d keys, and the group had %d", Time(at), len(got), len(want))
 				}
-				if moment.last.Unswept {
+				if moment.Unswept() {
 					unswept++
 				}
 				for _, e := range must(moment.last.open(nil)).Endings {

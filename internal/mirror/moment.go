@@ -32,6 +32,9 @@ type Moment struct {
 	withEndings []*frame
 }
 
+// Unswept reports whether the group was clearing a large deletion away. Its size and its trails then lacked the rest of that.
+func (m *Moment) Unswept() bool { return m.last.Unswept }
+
 // Find returns the last cut by a time, and needs no key. Without a time it returns the last of all, unless a loss lies in
 // the files. It never takes an earlier cut in the place of one that is damaged, but its error names that.
 func Find(dir string, at time.Time) (*Moment, error) {
@@ -231,7 +234,7 @@ func (r *replay) dropEnded(pairs []*pb.KeyValue) {
 
 // Verify is [backup.VerifyPages]. A cut's size must be just what the group had counted, unless that was clearing keys away.
 func (m *Moment) Verify(identities []age.Identity) (*backup.Verified, error) {
-	if m.last.Unswept {
+	if m.Unswept() {
 		return backup.Recount(m.Pages(identities))
 	}
 	verified, err := backup.VerifyPages(m.Pages(identities))
