@@ -159,7 +159,11 @@ func describeRecord(r *pb.AuditRecord) string {
 		text += "\tlease " + client.LeaseID(r.Lease).String()
 	}
 	if r.Label.Earliest() != r.Label.Latest() {
-		text += "\tclocks differed: " + span
+		why := "clocks differed"
+		if len(r.Key) > 0 && r.Kind != pb.AuditKind_AUDIT_KIND_PUT { // the span of a large deletion's record reaches to its slice
+			why = "cleared away later, or " + why
+		}
+		text += "\t" + why + ": " + span
 	}
 	return text
 }
