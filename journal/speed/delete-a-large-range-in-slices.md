@@ -54,3 +54,5 @@ To fetch the next chunk while one is visited [gained nothing](fetch-a-scans-next
 
 **What it costs.** A mirror takes whole revisions in order, so it gets no later write until the last slice. Before, the group confirmed none in that time.
 To send it the range itself, and not each key, would close that gap.
+
+*Since then.* A mirror is sent the range, and waits no longer. [A tester](../results/2027-01-10-attempts-on-deletions-in-slices.md) found that earlier logs did not always replay as they ran, which is mended.
