@@ -263,7 +263,7 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [A large state gets three times the room for garbage](speed/a-large-state-collects-less-often.md) | A p99 of 62 ms at 50,000 ops/s and 135 at 100,000, in single runs. |
 | [Wake up less while the cores are short](speed/thrift-when-cores-are-short.md) | Fourteen switches, drawn at random on separate machines. Five are kept. |
 | [A range's count comes from tallies in the index, which only reads use](speed/count-a-range-from-the-index.md) | The first ten of 5 million keys in microseconds, not half a second. |
-| [A flat profile gets rarer savepoints and small trims, and still no looking ahead](speed/trim-a-flat-profile.md) | Where a replica's time goes on separate machines, and what each trim gained. |
+| [A flat profile gets small trims, and still no looking ahead](speed/trim-a-flat-profile.md) | Where a replica's time goes on separate machines, and what each trim gained. |
 | [Snappy stays on the wire until the format next changes](speed/snappy-stays-on-the-wire.md) | zstd takes a fifth off JSON, but earlier programs could not read it. |
 | [A profile guides the compiler](speed/a-profile-guides-the-compiler.md) | About a twentieth of the CPU, for no code. |
 | [A straggler does not lead, gets nothing queued, and catches up on what the clients leave](speed/a-straggler-neither-leads-nor-fills-a-link.md) | The harm came after the fault had ended. |

@@ -1,4 +1,4 @@
-# A flat profile gets rarer savepoints and small trims, and still no looking ahead
+# A flat profile gets small trims, and still no looking ahead
 
 2027-01-10
 
@@ -20,7 +20,7 @@ Across those, system calls are 14%, the hash 10%, and allocation with the collec
 **Options.** (1) Leave chunks that change all the time out of the count that makes a savepoint due. (2) Judge a limited client's request without allocating. (3) Trim the finding of a chunk.
 (4) Look ahead, this time with the accounts and the timers too. (5) Search the index's pages without branches. (6) Renew the compiler's profile.
 
-**Choice.** 1, 2, 3 and 6. The review of connections also hashes their rights outside the mutex that every call takes. On a gateway with 12,500 connections it had held that for about 30 ms, twice a second, and that part was three fifths.
+**Choice.** 2, 3 and 6. The first was taken out again: see below. The review of connections also hashes their rights outside the mutex that every call takes. On a gateway with 12,500 connections it had held that for about 30 ms, twice a second, and that part was three fifths.
 
 **Wrong guesses.** That looking ahead had [failed five times](a-profile-guides-the-compiler.md) only because it left out the accounts, or descended the index twice. The time moves to the looking.
 That [the index's tallies](count-a-range-from-the-index.md) were free.
@@ -54,7 +54,25 @@ Whole versions, linked into one program and taking turns, gave these medians in 
 
 So the trims about pay for the tallies, and applying is no cheaper than it was. Keeping the census's memory from one pass to the next, and prefetching in it, gained nothing that could be measured.
 
+## A whole group
+
+Nine cheap replicas on a quiet machine, with 500 MB, disks in memory, limited rights, and `grid`, in turns. The runs had 15 s at 50,000 ops/s, and then 10 s at 100,000. No answer was wrong.
+"After" has all that day's other changes, **and the rarer savepoints.** The host was busy in the first pair, and most in the run of `00e228b`.
+
+| | `00e228b` | after | aim |
+| --- | --- | --- | --- |
+| 50,000: µs an operation | 207; 177; 169 | 182; 167; 162 | 0.8 of the first, **missed** |
+| p99, ms | 92; 73; 71 | 75; 70; 67 | 55, **missed** |
+| 100,000: failed | 81%; none; none | 45%; none; none | none, **missed** |
+| p99, ms | all; 274; 225 | all; 352; 244 | 150, **missed** |
+| µs an operation | 557; 148; 147 | 238; 155; 148 | |
+
+So at 100,000 nothing was gained. A replica then uses 1.7 of its two cores, and the rig's own wire 3.4 of its four, with a p99 of 10 to 16 ms late.
+At 84,000 ops/s on separate machines the checkpointer was 29% of a replica. Over a third of that went in following chains through the index of blobs, which it does several times for each changed chunk. That is where to look next.
+
 ## What rarer savepoints cost
+
+In `BenchmarkWear`, with `-wear-seconds 240 -wear-scale 4`, they wrote 10.23 MB/s against 10.17, with 15.6 syncs a second against 17.9. The machine was too crowded to time that.
 
 A start replays the log since the last savepoint, so that log is longer. It reads no more chunks that the load would not have wanted at once.
 A load that only ever changes the same 6,000 to 18,000 chunks now gets savepoints only at checkpoints, as one with fewer always did.
