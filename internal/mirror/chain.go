@@ -54,7 +54,7 @@ func chain(files []file) iter.Seq2[*frame, error] {
 	}
 }
 
-// missingFromBase fails if the files after a gap lack one before their base closes. That may be the one which closed it.
+// missingFromBase fails if some files lack one before their base closes. That may be the one which closed it.
 func missingFromBase(files []file) error {
 	for i := 1; i < len(files) && files[i-1].kind != closesBase; i++ {
 		if err := files[i].follows(files[i-1]); err != nil {

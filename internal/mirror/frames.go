@@ -79,7 +79,7 @@ func hashOf(recipients []age.Recipient) (hash uint64) {
 	return hash
 }
 
-// open returns a frame's piece, once that has the group's checksum and the label's cursors.
+// open returns a frame's piece, once that has the group's checksum and is what the label says.
 func (f *frame) open(identities []age.Identity) (*pb.Piece, error) {
 	body := f.body
 	if f.Recipients != 0 {
@@ -96,7 +96,8 @@ func (f *frame) open(identities []age.Identity) (*pb.Piece, error) {
 		wrapped, _ = snappy.Decode(nil, body)
 	}
 	piece, err := kvapi.UnwrapPiece(wrapped)
-	if err != nil || !sameCursor(piece.From, f.From) || !sameCursor(piece.To, f.To) {
+	if err != nil || !sameCursor(piece.From, f.From) || !sameCursor(piece.To, f.To) ||
+		f.Cut != (piece.Cut != nil) || f.HasEndings != (len(piece.Endings) > 0) || f.Unswept != piece.Cut.GetUnswept() {
 		return nil, damage(f.path, "the piece of %s is not as the group sent it", Time(f.time()))
 	}
 	return piece, nil

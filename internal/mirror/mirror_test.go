@@ -247,6 +247,10 @@ func TestAPieceThatWasAlteredBeforeItWasStoredIsRefused(t *testing.T) {
 			p.Cut.Producers[0].Sequence--
 			return kvapi.WrapPiece(p)
 		},
+		"a deletion that its label hides": func(p *pb.Piece, _ []byte) []byte {
+			p.Endings = []*pb.Ending{{Revision: p.To.Revision, Key: []byte("k"), RangeEnd: []byte("l")}}
+			return kvapi.WrapPiece(p)
+		},
 		"a shorter value": func(p *pb.Piece, _ []byte) []byte {
 			p.Cut.Summary.DataBytes++
 			return kvapi.WrapPiece(p)

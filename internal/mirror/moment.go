@@ -103,7 +103,7 @@ func (f folder) find(at time.Time) (_ *Moment, failure error) {
 	case f.files[0].kind != opensBase:
 		return nil, damage(f.files[0].path, "the files before it are missing")
 	}
-	return nil, fmt.Errorf("%s has no whole cut, since its first base was not finished", f.path)
+	return nil, cmp.Or(missingFromBase(f.files), fmt.Errorf("%s has no whole cut, since its first base was not finished", f.path))
 }
 
 // lastCut reads on from a base.

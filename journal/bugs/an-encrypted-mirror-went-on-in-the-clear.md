@@ -2,7 +2,7 @@
 
 2027-01-10
 
-**How it showed.** The mirror's tester restarted one without `--encrypt-to`. Within two seconds the directory had every key and value in the clear, ready to be copied elsewhere.
+**How it showed.** The mirror's tester restarted one without `--encrypt-to`. The directory had every key and value in the clear, ready to be copied elsewhere.
 
 **Cause.** No key counted as just another key, for which the mirror takes a base.
 
