@@ -3,10 +3,12 @@ package kv
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/base/slow"
 	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
@@ -204,6 +206,24 @@ func TestHoldersThatAlwaysRenewLateAreNotMissing(t *testing.T) {
 	if s := g[0].spells.current(); s != (spell{}) {
 		t.Errorf("there is a spell: %+v", s)
 	}
+}
+
+// Each renews after a third to two thirds of its TTL, so at any time many were overdue at their last renewal.
+func TestKnownBugAFleetThatRenewsUnevenlyPassesForAWave(t *testing.T) {
+	slow.Test(t)
+	f, random := newFleet(t, 1600, 1600), rand.New(rand.NewPCG(1, 2))
+	var wrong error
+	for f.now < 4*time.Minute && wrong == nil {
+		for i, back := range f.away {
+			if back == f.now || back == 0 && (int(f.now/tick)+i)%int(fleetPeriod/tick) == 0 {
+				f.away[i] = f.now + fleetPeriod + time.Duration(random.IntN(int(fleetPeriod/tick)))*tick
+			}
+		}
+		if f.run(tick); f.now > 2*time.Minute && f.group[0].Timers.standstill.still {
+			wrong = fmt.Errorf("time stands still at %v, though nobody is out of touch", f.now)
+		}
+	}
+	knownbug.Shows(t, wrong)
 }
 
 func TestRestartsDoNotProlongASpell(t *testing.T) {
