@@ -24,8 +24,8 @@ const (
 	// dispatchOffset puts a dispatch just after a fault that begins on a round second, and not just before.
 	dispatchOffset = 100 * time.Millisecond
 
-	// joinWidth is how many controllers of one process join at once, before the run. Each takes eight round trips.
-	joinWidth = 256
+	// joinWidth is how many controllers of one process join at once, before the run.
+	joinWidth = 64
 	// joinPatience outlasts a round of nine endpoints, with its back-off.
 	joinPatience = 2 * time.Minute
 )

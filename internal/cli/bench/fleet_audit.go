@@ -10,9 +10,6 @@ import (
 // auditPatience is how long after the window the fleet may take to come back and catch up.
 const auditPatience = time.Minute
 
-// auditWidth is how many reports one process reads back at once.
-const auditWidth = 64
-
 // audit proves that no watch has gone silent and no renewal was an empty promise. Silence cannot be
 // told from slowness, so it fails the run but is no wrong answer, and the figures are kept.
 func (f *fleet) audit(ctx context.Context) error {
@@ -45,7 +42,7 @@ func (f *fleet) audit(ctx context.Context) error {
 
 // checkReports reads back every report, since the run reads only about one in three.
 func (f *fleet) checkReports(ctx context.Context) error {
-	return f.each(ctx, "reports", len(f.members), auditWidth, func(ctx context.Context, i int) (err error) {
+	return f.each(ctx, "reports", len(f.members), joinWidth, func(ctx context.Context, i int) (err error) {
 		if c := f.members[i]; c.reported.Load() {
 			_, err = f.readKey(ctx, f.driver, 0, 2+2*c.place, f.reports.key(c.number))
 		}
