@@ -13,8 +13,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
-
-	"github.com/google/renameio/v2/maybe"
 )
 
 // FollowOptions may be left zero.
@@ -165,7 +163,7 @@ func (f *Follower) take(ctx context.Context, result Result, asked time.Time) (er
 		}
 	}
 	if f.options.File != "" && asked.Sub(f.saved) >= saveEvery {
-		if err = maybe.WriteFile(f.options.File, seen.encode(f.key), 0o600); err == nil {
+		if err = replaceFile(f.options.File, seen.encode(f.key)); err == nil {
 			f.saved = asked
 		}
 	}

@@ -10,8 +10,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/google/renameio/v2/maybe"
 )
 
 // saveAgain is the pause after the file of members could not be written.
@@ -73,7 +71,7 @@ func (c *Client) saveMembers(text string) {
 		if c.unlock(); outdated {
 			return nil
 		}
-		return maybe.WriteFile(c.config.MembersFile, []byte(text), 0o600)
+		return replaceFile(c.config.MembersFile, []byte(text))
 	}
 	for err := save(); err != nil; err = save() {
 		if slog.Warn("keelhaul: saving the members", "error", err); sleep(c.life, saveAgain) != nil {

@@ -14,7 +14,7 @@ lib := $(DESTDIR)$(PREFIX)/lib
 all: $(BUILD)/libkeelhaul.a $(BUILD)/$(SONAME)
 
 $(BUILD)/%.o: src/%.c src/internal.h keelhaul.h | prepare
-	$(CC) -std=c11 -D_POSIX_C_SOURCE=200809L -D_FILE_OFFSET_BITS=64 -D_TIME_BITS=64 -fPIC -I. \
+	$(CC) -std=c11 -D_XOPEN_SOURCE=700 -D_FILE_OFFSET_BITS=64 -D_TIME_BITS=64 -fPIC -I. \
 		$(shell $(PKG_CONFIG) --cflags '$(REQUIRES)') $(CPPFLAGS) $(CFLAGS) -c $< -o $@
 
 $(BUILD)/libkeelhaul.a: $(objects)

@@ -5,6 +5,7 @@
 #include <limits.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <unistd.h>
 #include <zlib.h>
 
@@ -124,7 +125,16 @@ static bool arrange(kh_client *client) {
 /* ---- The file, which is "CRC GROUP DIRECT ADDRESS,ADDRESS\n" in every language's client ---- */
 
 bool khi_replace_file(const char *file, const char *head, const char *rest, size_t size) {
-    char draft[PATH_MAX + sizeof ".new2147483647"];
+    char target[PATH_MAX], draft[PATH_MAX + sizeof ".new2147483647"];
+    struct stat about;
+    if (lstat(file, &about) == 0) {
+        if (!(file = realpath(file, target)) || stat(file, &about) != 0)
+            return false;
+        if (!S_ISREG(about.st_mode)) {
+            errno = S_ISDIR(about.st_mode) ? EISDIR : ENOTSUP;
+            return false;
+        }
+    }
     snprintf(draft, sizeof draft, "%s.new%d", file, (int)getpid()); /* Parent and child may save at once. */
     int descriptor = open(draft, O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600);
     if (descriptor < 0)

@@ -106,7 +106,11 @@ class Roster:
 
 
 def replace_file(file: Path, content: bytes) -> None:
-    """After a power cut, the file has its old content or the new."""
+    """After a power cut, the file has its old content or the new. It follows a link, and spares a device."""
+    if os.path.lexists(file):
+        if not file.is_file():
+            raise OSError(f"{file} is not a plain file, or a link to one")
+        file = file.resolve()
     draft = file.with_name(f"{file.name}.new{os.getpid()}")  # Parent and child may save at once.
     try:
         with os.fdopen(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as out:
