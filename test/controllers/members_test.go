@@ -7,11 +7,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
@@ -121,5 +123,60 @@ func TestClientsLearnTheOtherGatewaysAndNoReplica(t *testing.T) {
 	gateways[0].Kill()
 	for _, d := range devices {
 		d.want("get k", "missing")
+	}
+}
+
+// A client that waits long at an address which it cannot reach misses the return of its tunnel, and loses its lease.
+func TestAClientBehindATunnelWaitsBrieflyAtWhatItHasLearnt(t *testing.T) {
+	t.Parallel()
+	for _, language := range languages[1:] { // Go copies a call, and so waits at several endpoints at once.
+		t.Run(language, func(t *testing.T) {
+			t.Parallel()
+			var silent []string
+			waits := make(chan time.Duration, 100)
+			for range 5 {
+				listener, err := net.Listen("tcp", "127.0.0.1:0")
+				check(t, err)
+				t.Cleanup(func() { listener.Close() })
+				silent = append(silent, listener.Addr().String())
+				go func() {
+					for link, err := listener.Accept(); err == nil; link, err = listener.Accept() {
+						began := time.Now()
+						request, _ := io.ReadAll(link)
+						if link.Close(); bytes.HasPrefix(request, []byte("POST")) {
+							waits <- time.Since(began)
+						}
+					}
+				}()
+			}
+			started, err := cluster.Start(cluster.Options{
+				Binary: filepath.Join(built, "keelhaul"), Replicas: 1, Parent: t.TempDir(), Logs: t.ArtifactDir(),
+				GatewayCommand: func(_ int, words []string) []string { return append(words, "--advertise", strings.Join(silent, ",")) },
+			})
+			check(t, err)
+			t.Cleanup(started.Close)
+			gateway, err := started.StartGateway("gw")
+			check(t, err)
+			check(t, gateway.AwaitServing(patience))
+			tunnel := startRelays(t, gateway.Endpoint, 1)
+			d := (&group{Group: started, t: t}).boot(language, tunnel.endpoints, filepath.Join(t.TempDir(), "members"))
+			d.want("get k", "missing")
+			d.awaitLearning(silent[0])
+			tunnel.lead("", 0)
+			d.begin("get k")
+			var took []time.Duration
+			await(t, "four attempts at the learnt addresses", func() bool { return len(waits) >= 4 })
+			for range 4 {
+				took = append(took, <-waits)
+			}
+			// The first wait takes in what the client has learnt of the machine's speed. Later ones were four times that, and 8 s or more.
+			if min(took[2], took[3]) > max(3*took[0], 6*time.Second) {
+				t.Errorf("its waits grew: %v", took)
+			}
+			tunnel.lead(gateway.Endpoint, 0)
+			if got := d.next("= "); got != "missing" {
+				t.Errorf("the call ended with %q", got)
+			}
+		})
 	}
 }

@@ -8,8 +8,8 @@ enum { LASTING_MS = 10000, /* in which a certificate may be renewed */ LONGEST_L
 static size_t majority(const struct call *call) { return call->client->endpoints / 2 + 1; }
 
 /* Doubles with each round of the replicas that a call has made, up to so many times. */
-static int64_t doubling(const struct call *call, size_t most) {
-    size_t rounds = call->failures / call->client->endpoints;
+static int64_t doubling(const struct call *call, size_t guesses, size_t most) {
+    size_t rounds = call->failures / (call->client->endpoints + 2 * guesses); /* Those take turns with the others. */
     return INT64_C(1) << (rounds < most ? rounds : most);
 }
 
@@ -19,7 +19,10 @@ int64_t khi_patience(const struct call *call, int64_t at_first) {
     int64_t usual = call->client->usual_wait, left = call->deadline - call->attempt.began;
     int64_t learnt = khi_min(3 * usual, LONGEST_LEARNT_MS);
     learnt = khi_min(learnt, khi_max(usual, left / 3)); /* which leaves time for another replica */
-    return (at_first + learnt) * khi_max(doubling(call, 3), suspects_path ? 4 : 1);
+    /* No member's own address is known to work, and a wait at one keeps a client from its tunnel. */
+    if (!call->client->roster.direct && call->attempt.endpoint >= call->client->endpoints)
+        return (at_first + learnt) * doubling(call, call->client->roster.spares, 3);
+    return (at_first + learnt) * khi_max(doubling(call, 0, 3), suspects_path ? 4 : 1);
 }
 
 void khi_answered(struct call *call, int64_t waited) {
@@ -80,7 +83,7 @@ bool khi_move_on(struct call *call, size_t endpoint, enum failure failure) {
     if (failure == SILENT)
         client->silences = ++call->silences;
     call->failures += failure == BUSY ? client->endpoints : 1;
-    int64_t now = khi_now(), pause = (15 + rand_r(&client->seed) % 16) * doubling(call, 5);
+    int64_t now = khi_now(), pause = (15 + rand_r(&client->seed) % 16) * doubling(call, 0, 5);
     if (failure == BUSY) /* A lease's renewal must have several more tries. */
         pause = call->kind == STREAM ? 4 * pause : khi_min(4 * pause, khi_max((call->deadline - now) / 4, 50));
     if (failure == BUSY || call->failures % client->endpoints == 0)

@@ -32,6 +32,11 @@ class Roster:
         if file:
             self._load(file)
 
+    @property
+    def guesses(self) -> int:
+        """How many spares there are, if home is one and no member's own address is known to work. Otherwise 0."""
+        return len(self._spares) if not self._direct and self.home in self._spares else 0
+
     def move_on(self) -> None:
         self._misses += 1
         spares_turn = self._spares and self._misses >= len(self.usual) and (self._misses - len(self.usual)) % 2 == 0

@@ -89,6 +89,9 @@ class Route:
         """A minority may hang. After a silent majority the path may be to blame, so the next replica gets longer."""
         suspects_path = self._silences % (self._majority + 1) == self._majority
         doublings = min(max(self._rounds, 2 * suspects_path), 3)
+        if guesses := self._transport.guesses:
+            # A wait there keeps a client from its tunnel, so it grows only with rounds of the guesses.
+            doublings = min(self._failures // (len(self._transport.addresses) + 2 * guesses), 3)
         usual = self._transport.pace.usual
         learnt = min(3 * usual, 7, max(usual, left / 3))  # which leaves time for another replica
         return (at_first + learnt) * (1 << doublings)

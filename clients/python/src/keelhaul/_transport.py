@@ -133,6 +133,11 @@ class Transport(Inheritable):
         """The endpoints that stand for the group."""
         return self._roster.usual
 
+    @property
+    def guesses(self) -> int:
+        """If home may be out of this client's reach for good, how many such endpoints there are."""
+        return self._roster.guesses
+
     def heard_from(self, address: str, reply: Json) -> None:
         """Take note of an answer, or a line of a watch, that has been checked."""
         with self.news:
