@@ -91,3 +91,4 @@ Three pages sum up the runs until `ad3443f`: [the 77 promises](2027-01-07-the-77
 | 2027-01-10 | [Attempts on deletions in slices](2027-01-10-attempts-on-deletions-in-slices.md) | `11197ade` | **An earlier log could replay to another root;** two programs of format 7 differ; no wrong answer from a group |
 | 2027-01-10 | [Attempts on the mirror and on revert](2027-01-10-attempts-on-the-mirror.md) | `e66a961` | **A missing file gave an older cut, and the advice of an interrupted revert undid good writes;** 153 cuts were exact |
 | 2027-01-10 | [Attempts on the handling of waves](2027-01-10-attempts-on-the-handling-of-waves.md) | `d04fa37b` | **Uneven renewals pass for a wave;** starved groups missed the 30 s; no wrong answer |
+| 2027-01-10 | [Attempts on the devices' clients](2027-01-10-attempts-on-the-devices-clients.md) | `d04fa37` | A client behind a tunnel lost its lease; 850 plans of 1,000 keys applied once and whole |
