@@ -203,30 +203,31 @@ func TestAClientGoesBackOnlyToAHomeThatIsWell(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			g := startGroup(t, 2)
-			c := connect(t, g, func(config *Config) { config.HedgeAfter = 200 * time.Millisecond })
-			first := ranked(c, g)[0]
-			// probe has one sent now, and reports whether the client then goes back.
-			probe := func() bool {
-				c.mutex.Lock()
-				c.replicas.homing.due, c.replicas.relieved = time.Time{}, time.Now()
-				c.unlock()
-				do(t, c, Get("k"))
-				time.Sleep(50 * time.Millisecond)
-				return ranked(c, g)[0] == first
-			}
-			first.Set(fault)
-			eventually(t, "a new home", func() bool {
-				do(t, c, Get("k"))
-				return ranked(c, g)[0] != first
-			})
-			for range 5 {
-				if probe() {
-					t.Fatal("went back")
+			simulate(t, 2, func(t *testing.T, g *nativetest.Group) {
+				c := connect(t, g, func(config *Config) { config.HedgeAfter = 200 * time.Millisecond })
+				first := ranked(c, g)[0]
+				// probe has one sent now, and reports whether the client then goes back.
+				probe := func() bool {
+					c.mutex.Lock()
+					c.replicas.homing.due, c.replicas.relieved = time.Time{}, time.Now()
+					c.unlock()
+					do(t, c, Get("k"))
+					time.Sleep(50 * time.Millisecond)
+					return ranked(c, g)[0] == first
 				}
-			}
-			first.Set(faults{})
-			eventually(t, "the return", probe)
+				first.Set(fault)
+				eventually(t, "a new home", func() bool {
+					do(t, c, Get("k"))
+					return ranked(c, g)[0] != first
+				})
+				for range 5 {
+					if probe() {
+						t.Fatal("went back")
+					}
+				}
+				first.Set(faults{})
+				eventually(t, "the return", probe)
+			})
 		})
 	}
 }
