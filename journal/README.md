@@ -201,6 +201,7 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [One rule for overload: a call's age, and the work ahead of it, must fit a budget](clients/one-rule-for-overload.md) | The real queue was in the sockets. A slow group and a full one look the same until the queue is drained. |
 | [A wave of reconnects must not feed itself](clients/a-wave-must-not-feed-itself.md) | On separate machines, five survivors lost their own 50,000 clients. |
 | [Drain the queue to a third whenever waits stay near the budget](clients/drain-a-third-of-the-queue.md) | A group whose own delay was about the budget never left an overload. |
+| [Do not let the excess wait in its client](clients/let-the-excess-wait-in-its-client.md) | Limits on streams saved packets, but no more calls were prompt, and stalls lasted longer. |
 | [In an overload, a client repeats only one call for every ten answers](clients/repeat-a-tenth-of-calls-in-an-overload.md) | No limit within one client bounds a fleet of processes. |
 | [While its home is at work, a Go client makes one connection at a time](clients/make-few-connections-in-an-overload.md) | An overload makes a whole fleet's calls late at once, and every scout was a handshake. |
 | [In an overload, admit what the group can serve in 120 ms](clients/admit-what-can-be-served-in-120-ms.md) | The quickest batch said little about the rest, whose clients sent copies. |

@@ -16,7 +16,7 @@
 | cuts it to a third, until waits are under 131 ms | no | 97.3% |
 | **cuts it to a third, until waits are under 112 ms** | yes | 97.8% |
 
-The last two rows also give renewals room for 1.5 budgets, and not 4/3. Single seeds range from 93% to 100%, before and after, so the test's 99% holds for its own seed and not for most. The rest is the scene's outages.
+The rows are of successive drafts, and the last two also give renewals room for 1.5 budgets, and not 4/3. Single seeds range from 93% to 100%, before and after, so the test's 99% holds for its own seed and not for most. The rest is the scene's outages.
 
 **Choice.** In a full group a shallow drain is nearly free: waits fall, the group stays busy, and the drain ends at once. So it can run whenever waits have stayed near the budget for 3 s.
 All replicas see the same fall and count from it, which keeps their drains together. If waits do not fall, the shortest is the delay, and the budget 1.5 times that.
