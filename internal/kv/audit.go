@@ -263,13 +263,14 @@ func (a *auditor) openEpoch(e *pb.Epoch, whole bool) {
 	if e.RollCall {
 		kind = pb.AuditKind_AUDIT_KIND_ROLL_CALL
 	}
+	opened := int64(timeline.Era(e.Epoch)+eraSlack) - int64(a.limits.Succession)*timeline.Lead
 	a.aside(maxTrails, func() {
 		for _, t := range a.loaded.Trails {
 			since := t.LastMillis
 			if !whole {
 				since = 0
 			}
-			a.append(t, nil, between(kind, since, int64(timeline.Era(e.Epoch)+eraSlack)*1000))
+			a.append(t, nil, between(kind, since, opened*1000))
 		}
 		a.save()
 	})

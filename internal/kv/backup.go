@@ -78,7 +78,7 @@ func (b *backupReader) page(r *pb.BackupRequest) *pb.BackupResponse {
 
 func (b *backupReader) summary(producers int64) *pb.Summary {
 	return &pb.Summary{
-		Epoch: uint64(b.meta.epoch), Index: uint64(b.meta.index),
+		Epoch: uint64(b.meta.epoch), Index: uint64(b.meta.index), Succession: uint32(b.limits.Succession),
 		Keys: b.meta.keys, Leases: b.meta.leases, Producers: producers, DataBytes: b.meta.dataBytes,
 	}
 }

@@ -16,6 +16,8 @@ type Limits struct {
 	Members protocol.Membership
 	// Succeeds is the id of the group for which this is a reserve, or zero: see reserve.go.
 	Succeeds uint64
+	// Succession is how many sites have had that id before this one.
+	Succession uint8
 	// QuotaBytes bounds keys, values and leases, until the group votes. Default 8 GiB.
 	QuotaBytes int64
 	// HistoryBytes bounds past revisions, likewise. Default 256 MiB.
@@ -48,6 +50,7 @@ func (l Limits) orDefaults() Limits {
 	return Limits{
 		Members:       cmp.Or(l.Members, protocol.Founding(1)),
 		Succeeds:      l.Succeeds,
+		Succession:    l.Succession,
 		QuotaBytes:    cmp.Or(l.QuotaBytes, 8<<30),
 		HistoryBytes:  cmp.Or(l.HistoryBytes, 256<<20),
 		Leases:        cmp.Or(l.Leases, MaxLeases),

@@ -31,10 +31,12 @@ func (tx *transaction) keepsOut(r *pb.Request) bool {
 
 // floor returns the stamp above which a restore's epoch must open. The old site goes on from the backup if it
 // returns. A reserve's clock leads that site's, but the backup's stamp may have been ahead of the clock too.
+// That stamp has its own site's lead already. To add it again would put this site above its successor.
 func (k *restoreKeeper) floor(restore *pb.Restore) (epoch, index uint64) {
 	epoch, index = restore.Backup.GetEpoch(), restore.Backup.GetIndex()
-	if k.awaitsRestore() && !restore.Drill {
-		return timeline.Succeed(epoch, index)
+	own, from := uint32(k.limits.Succession), restore.Backup.GetSuccession()
+	if k.awaitsRestore() && !restore.Drill && own > from {
+		return timeline.Succeed(epoch, index, uint8(own-from))
 	}
 	return epoch, index
 }

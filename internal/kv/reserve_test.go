@@ -58,7 +58,7 @@ func (r rig) servesNobody(when string) {
 
 func TestReserveServesNobodyUntilAWholeRestore(t *testing.T) {
 	old, pages, summary := oldSite(t)
-	r := newRig(t, Limits{Succeeds: oldGroup})
+	r := newRig(t, Limits{Succeeds: oldGroup, Succession: 1})
 	r.servesNobody("at first")
 	r.resetAbove(0)
 	r.servesNobody("after a reset")
@@ -92,7 +92,7 @@ func TestReserveOpensAMonthAboveItsBackupAndVouchesForIt(t *testing.T) {
 	for _, group := range []uint64{oldGroup, oldGroup + 1} {
 		_, pages, summary := oldSite(t)
 		summary.Group = group
-		r := newRig(t, Limits{Succeeds: oldGroup})
+		r := newRig(t, Limits{Succeeds: oldGroup, Succession: 1})
 		r.resetAbove(0)
 		r.resetAbove(r.takeIn(pages, summary, false))
 		epochs := r.must(&pb.EpochsRequest{}).GetEpochs()
@@ -112,7 +112,7 @@ func TestReserveOpensAMonthAboveItsBackupAndVouchesForIt(t *testing.T) {
 
 func TestFilledReserveThatLosesOnlyItsMetaServesAgain(t *testing.T) {
 	_, pages, summary := oldSite(t)
-	r := newRig(t, Limits{Succeeds: oldGroup})
+	r := newRig(t, Limits{Succeeds: oldGroup, Succession: 1})
 	r.resetAbove(r.takeIn(pages, summary, false))
 	epoch := r.Epoch()
 	r.tx.store.Delete(EpochKey())
@@ -120,4 +120,36 @@ func TestFilledReserveThatLosesOnlyItsMetaServesAgain(t *testing.T) {
 	if kvs := r.must(get("setpoints/7", "")).GetRange().Kvs; len(kvs) != 1 {
 		t.Fatal("it holds", kvs)
 	}
+}
+
+// Whichever site a backup is of, each site that is filled with it opens a month above the one before.
+func TestSitesKeepTheirOrderWhicheverBackupFillsThem(t *testing.T) {
+	fill := func(succession uint8, pages []*pb.Page, summary *pb.Summary) rig {
+		r := newRig(t, Limits{Succeeds: oldGroup, Succession: succession})
+		r.resetAbove(r.takeIn(pages, summary, false))
+		return r
+	}
+	_, pages, summary := oldSite(t)
+	first := timeline.Era(summary.Epoch)
+	for _, source := range []string{"the old site", "the first reserve"} {
+		for _, succession := range []uint8{1, 2} {
+			r, lead := fill(succession, pages, summary), uint64(succession)*timeline.Lead
+			index := r.must(&pb.EpochsRequest{}).GetEpochs().Epochs[0].Index
+			if era, seconds := timeline.Era(r.Epoch())-first, (index-9e13)/100_000; era != lead || seconds != lead {
+				t.Errorf("filled from %s, site %d leads by %d s and its index by %d, want %d", source, succession, era, seconds, lead)
+			}
+		}
+		pages, summary = fill(1, pages, summary).backUp(func() {})
+		summary.Group = oldGroup
+	}
+}
+
+func TestReservesTrailHasTheTrueTimeOfABlackout(t *testing.T) {
+	_, pages, summary := oldSite(t)
+	r := newRig(t, Limits{Succeeds: oldGroup, Succession: 1})
+	r.resetAbove(r.takeIn(pages, summary, false))
+	r.by("root", 10, enable("s/"))
+	const now = 3e9 + 60
+	r.Reset(Reset{Epoch: timeline.Epoch(now+timeline.Lead, 0), Horizon: 1 << 53, Lossy: true, RollCall: true})
+	r.expectTrail(auditOf("s/7", "", 11, 0), "roll_call 10-3000000063000")
 }

@@ -186,8 +186,10 @@ type Summary struct {
 	Taken int64 `protobuf:"varint,6,opt,name=taken,proto3" json:"taken,omitempty"`
 	// The id of the group that it was taken from, as its taker knew it. Zero for an import, and
 	// in a backup by a program of disk format 1 or 2.
-	Group         uint64 `protobuf:"fixed64,7,opt,name=group,proto3" json:"group,omitempty"`
-	Producers     int64  `protobuf:"varint,8,opt,name=producers,proto3" json:"producers,omitempty"`
+	Group     uint64 `protobuf:"fixed64,7,opt,name=group,proto3" json:"group,omitempty"`
+	Producers int64  `protobuf:"varint,8,opt,name=producers,proto3" json:"producers,omitempty"`
+	// How many sites had that id before the one that it was taken from. Each has added 30 days to the stamp.
+	Succession    uint32 `protobuf:"varint,9,opt,name=succession,proto3" json:"succession,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,6 +276,13 @@ func (x *Summary) GetGroup() uint64 {
 func (x *Summary) GetProducers() int64 {
 	if x != nil {
 		return x.Producers
+	}
+	return 0
+}
+
+func (x *Summary) GetSuccession() uint32 {
+	if x != nil {
+		return x.Succession
 	}
 	return 0
 }
@@ -688,7 +697,7 @@ const file_keelhaul_v1_backup_proto_rawDesc = "" +
 	"SavedLease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x10\n" +
 	"\x03ttl\x18\x02 \x01(\x03R\x03ttl\x12\x14\n" +
-	"\x05owner\x18\x03 \x01(\x04R\x05owner\"\xca\x01\n" +
+	"\x05owner\x18\x03 \x01(\x04R\x05owner\"\xea\x01\n" +
 	"\aSummary\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -698,7 +707,10 @@ const file_keelhaul_v1_backup_proto_rawDesc = "" +
 	"data_bytes\x18\x05 \x01(\x03R\tdataBytes\x12\x14\n" +
 	"\x05taken\x18\x06 \x01(\x03R\x05taken\x12\x14\n" +
 	"\x05group\x18\a \x01(\x06R\x05group\x12\x1c\n" +
-	"\tproducers\x18\b \x01(\x03R\tproducers\"}\n" +
+	"\tproducers\x18\b \x01(\x03R\tproducers\x12\x1e\n" +
+	"\n" +
+	"succession\x18\t \x01(\rR\n" +
+	"succession\"}\n" +
 	"\rBackupRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +

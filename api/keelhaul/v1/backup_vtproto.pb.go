@@ -198,6 +198,11 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Succession != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Succession))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Producers != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Producers))
 		i--
@@ -698,6 +703,9 @@ func (m *Summary) SizeVT() (n int) {
 	}
 	if m.Producers != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Producers))
+	}
+	if m.Succession != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Succession))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1361,6 +1369,25 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Producers |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Succession", wireType)
+			}
+			m.Succession = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Succession |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2659,6 +2686,25 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Producers |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Succession", wireType)
+			}
+			m.Succession = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Succession |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -66,7 +66,8 @@ func Lift(index, epoch uint64) uint64 {
 // Lead is by how many seconds a reserve's timeline leads that of the group which it succeeds: 30 days.
 const Lead = 30 * 24 * 3600
 
-// Succeed returns the stamp that lies one Lead after another. A number that is absurdly high stays so.
-func Succeed(epoch, index uint64) (uint64, uint64) {
-	return max(Epoch(max(Era(epoch), short.origin)+Lead, 0), epoch), max(index+Lead*Of(index).perSecond, index)
+// Succeed returns the stamp that lies some Leads after another. A number that is absurdly high stays so.
+func Succeed(epoch, index uint64, leads uint8) (uint64, uint64) {
+	seconds := uint64(leads) * Lead
+	return max(Epoch(max(Era(epoch), short.origin)+seconds, 0), epoch), max(index+seconds*Of(index).perSecond, index)
 }
