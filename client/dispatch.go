@@ -124,7 +124,10 @@ func (c *Client) receive(reply *pb.Reply, from *connection, now time.Time) bool 
 		from.answered, c.replicas.revoked = now, time.Time{}
 		from.replica.failures, from.replica.trouble, c.replicas.failures, c.replicas.rebuffed = 0, nil, 0, 0
 		c.owedAnswers = max(c.owedAnswers-1, 0)
-		c.observe(stamp, now)
+		if c.observe(stamp, now); from.voters != nil && response.Header != nil {
+			c.noteMembers(c.replicas.follow(from.voters), from.replica)
+			from.voters = nil
+		}
 		c.answer(a, response, now)
 		if call.write && len(reply.Wrapped) > reportBytes {
 			c.report(now)

@@ -17,12 +17,17 @@ func (r *replicas) follow(voters []*pb.Member) []string {
 	return addresses
 }
 
-// hearOf takes the voters that a watch has brought. It forgets none, since that replica may be out of date.
-func (c *Client) hearOf(voters []*pb.Member, from *replica) {
-	if len(voters) > 0 && !c.config.OnlyEndpoints {
-		c.mutex.Lock()
-		defer c.unlock()
-		c.noteMembers(c.replicas.add(voters), from)
+// hearOf takes the voters that a watch has brought, once that is of no earlier epoch than the client has seen.
+// It forgets none, since that replica may be out of date.
+func (c *Client) hearOf(replies *watchReplies, from *replica) {
+	if len(replies.voters) == 0 || c.config.OnlyEndpoints {
+		return
+	}
+	c.mutex.Lock()
+	defer c.unlock()
+	if replies.epoch >= c.witness.newest.Epoch {
+		c.noteMembers(c.replicas.add(replies.voters), from)
+		replies.voters = nil
 	}
 }
 

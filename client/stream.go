@@ -93,7 +93,7 @@ func (c *Client) receiveAll(message *pb.Replies, seal []byte, from *connection) 
 	}
 	from.owing, from.asked = time.Time{}, false
 	if len(message.Voters) > 0 && !c.config.OnlyEndpoints {
-		c.noteMembers(c.replicas.follow(message.Voters), from.replica)
+		from.voters = message.Voters
 	}
 	c.calls.ended = make([]*call, 0, len(replies))
 	newest := false

@@ -3,12 +3,56 @@
 package controllers
 
 import (
+	"bytes"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 )
+
+// So after a reboot it tries the reserve first, though the old site has come back and named its own.
+func TestAClientsFileKeepsTheReservesMembers(t *testing.T) {
+	t.Parallel()
+	north, dir := startGroup(t, 1, true), t.TempDir()
+	south := startSite(t, 1, true, north.Dir())
+	north.replace(0, 1)
+	old, reserve := north.Endpoints()[1], south.Endpoints()[0]
+	environment := func(language string) []string {
+		return append(north.environment("client", []string{old, reserve}), "KEELHAUL_MEMBERS_FILE="+filepath.Join(dir, language))
+	}
+	var devices []booted
+	for _, language := range languages {
+		d := booted{&driver{start(t, environment(language), language, "driver", "rtu", "3000"), t, map[string]int{}}, filepath.Join(dir, language)}
+		d.comesTo("get k", "missing")
+		d.awaitLearning(old)
+		devices = append(devices, d)
+	}
+	file := filepath.Join(dir, "backup")
+	north.keelhaul("backup", file, "--endpoints", old)
+	restartNorth := north.Kill(1)
+	south.keelhaul("restore", file)
+	south.put("k", "south")
+	for _, d := range devices {
+		d.comesTo("get k", "south")
+		d.awaitLearning(reserve)
+	}
+
+	restartNorth()
+	north.keelhaul("put", "k", "north", "--endpoints", old, "--timeout", patience.String())
+	south.Kill(0)
+	for _, d := range devices {
+		d.begin("get k")
+	}
+	for _, d := range devices {
+		got := d.next("= ")
+		d.kill()
+		if text, _ := os.ReadFile(d.file); got != "unavailable" || !bytes.Contains(text, []byte(reserve)) {
+			t.Fatalf("while only the old site answers, a client gets %q, and %s has %s", got, d.file, text)
+		}
+	}
+}
 
 // The clients list both sites, and know their group's id.
 func TestAClientMovesToAReserveAndNeverBack(t *testing.T) {

@@ -13,11 +13,12 @@ func votersOf(group backend.Group) []*pb.Member {
 	return slices.DeleteFunc(membersOf(group), (*pb.Member).GetStandby)
 }
 
-// worthTelling is false while the members are the first ones, and no one name can stand for them all.
+// worthTelling is false while the members are the first site's first ones, and no one name can stand for them all.
 // A client's endpoints may then be proxies, which it should not bypass.
-func worthTelling(manifest int, voters []*pb.Member) bool {
+func worthTelling(manifest int, group backend.Group) bool {
+	voters := votersOf(group)
 	port := func(m *pb.Member) string { return m.ClientUrl[strings.LastIndexByte(m.ClientUrl, ':')+1:] }
-	return manifest > 0 || len(voters) > 1 && !slices.ContainsFunc(voters, func(m *pb.Member) bool { return port(m) != port(voters[0]) })
+	return manifest > 0 || group.Reserve || len(voters) > 1 && !slices.ContainsFunc(voters, func(m *pb.Member) bool { return port(m) != port(voters[0]) })
 }
 
 // newVoters returns nil if a stream has been told the voters of this manifest. It counts the manifests from 1.
@@ -27,8 +28,8 @@ func newVoters(b backend.Backend, told *int) []*pb.Member {
 		return nil
 	}
 	*told = manifest + 1
-	if voters := votersOf(b.Group()); worthTelling(manifest, voters) {
-		return voters
+	if group := b.Group(); worthTelling(manifest, group) {
+		return votersOf(group)
 	}
 	return nil
 }
@@ -49,13 +50,13 @@ func (s *Service) Voters(known uint32) string {
 	if l := s.listed.Load(); l != nil && l.manifest == manifest && l.isKnownAs(known) {
 		return ""
 	}
-	voters, urls := votersOf(s.backend.Group()), []string(nil)
-	for _, voter := range voters {
+	group, urls := s.backend.Group(), []string(nil)
+	for _, voter := range votersOf(group) {
 		urls = append(urls, voter.ClientUrl)
 	}
 	list := strings.Join(urls, ",")
 	l := &listing{manifest: manifest, sum: crc32.ChecksumIEEE([]byte(list))}
-	if worthTelling(manifest, voters) {
+	if worthTelling(manifest, group) {
 		l.unasked = l.sum
 	}
 	if list != "" {
