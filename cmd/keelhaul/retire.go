@@ -74,7 +74,7 @@ func (f *retireFlags) run(command *cobra.Command, _ []string) error {
 	members := authority.Group.Manifest().Membership()
 	left := members.Seats() &^ deliverRetirement(ctx, authority, order, out)
 	if members.IsMajority(left) {
-		return fmt.Errorf("the site may still serve, since %s do not have the order; run this again, or copy keys/rN/%s to their machines", strings.Join(left.Names(), " "), config.RetiredFile)
+		return fmt.Errorf("the site may still serve, since the order has not reached %s; run this again, or copy keys/rN/%s to their machines", strings.Join(left.Names(), " "), config.RetiredFile)
 	}
 	if fmt.Fprintln(out, "The site is retired."); left != 0 {
 		fmt.Fprintf(out, "Without the order, but too few to serve: %s.\n", strings.Join(left.Names(), " "))
@@ -91,7 +91,16 @@ func deliverRetirement(ctx context.Context, authority *config.Authority, order [
 	var telling sync.WaitGroup
 	for _, member := range authority.Group.Members() {
 		telling.Go(func() {
-			for !isRetired(ctx, authority, member, order) {
+			for told := false; ; told = true {
+				err := offerRetirement(ctx, authority, member, order)
+				if err == nil {
+					break
+				}
+				if !told && ctx.Err() == nil {
+					mutex.Lock()
+					fmt.Fprintf(out, "%s does not take it yet: %v\n", member.Seat, err)
+					mutex.Unlock()
+				}
 				select {
 				case <-ctx.Done():
 					return
@@ -110,16 +119,20 @@ func deliverRetirement(ctx context.Context, authority *config.Authority, order [
 	return retired
 }
 
-// isRetired gives a replica the order. One that has it already answers only on its HTTP port.
-func isRetired(ctx context.Context, authority *config.Authority, member manifest.Member, order []byte) bool {
+// offerRetirement returns nil if a replica has the order. One that had it already answers only on its HTTP port.
+func offerRetirement(ctx context.Context, authority *config.Authority, member manifest.Member, order []byte) error {
 	brief, cancel := context.WithTimeout(ctx, briefTimeout)
 	defer cancel()
-	if authority.Post(brief, member, server.RetirePath, order, func(io.Reader) error { return nil }) == nil {
+	err := authority.Post(brief, member, server.RetirePath, order, func(io.Reader) error { return nil })
+	if err == nil {
 		time.Sleep(server.RetiresWithin)
-		return true
+		return nil
 	}
 	var v view
 	group := authority.Group
-	return v.fetch(ctx, group.AddressesOf(member).HTTP) == nil && v.State == server.StateRetired &&
-		v.Name == member.Seat.String() && v.Group == group.GroupName() && v.Succession == group.Succession
+	if v.fetch(ctx, group.AddressesOf(member).HTTP) == nil && v.State == server.StateRetired &&
+		v.Name == member.Seat.String() && v.Group == group.GroupName() && v.Succession == group.Succession {
+		return nil
+	}
+	return err
 }

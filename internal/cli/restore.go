@@ -163,6 +163,12 @@ func (r *run) restore(pages backup.Pages, verified *backup.Verified, allowed con
 	if err := r.takes(summary, allowed); err != nil {
 		return err
 	}
+	takesOver := r.config.ForReserve && !allowed.drill
+	if takesOver {
+		if err := r.confirmTakeover(); err != nil {
+			return err
+		}
+	}
 	pages = r.withBar("restoring", summary.Keys, pages)
 	if allowed.drill {
 		return r.drill(summary, verified.Final(pages))
@@ -182,6 +188,9 @@ func (r *run) restore(pages backup.Pages, verified *backup.Verified, allowed con
 	opened := client.Stamp{Epoch: epoch.Epoch, Index: epoch.Index}
 	if opened.Epoch <= summary.Epoch {
 		return fmt.Errorf("restored at %v, which is not above the backup's epoch; restore again before clients connect", opened)
+	}
+	if takesOver {
+		defer r.warn(`The reserve has taken over. Run "keelhaul retire" now, or the old site may serve beside it.`)
 	}
 	if err := r.resumeAudits(verified.Audited); err != nil {
 		return fmt.Errorf("restored at %v, but not every prefix is audited as in the backup: %w", opened, err)

@@ -1,8 +1,13 @@
 package cli
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
+	"os"
+	"strings"
+
+	xterm "golang.org/x/term"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/client"
@@ -18,6 +23,21 @@ func (c consent) suitsReserve(state *pb.StatusResponse, summary *pb.Summary, own
 		return errors.New("--drill is only for a reserve that no restore has filled, and this group serves; check --endpoints")
 	case state.Reserve && stranger != nil:
 		return fmt.Errorf("%w, whose clients would be given it\nCheck the file and --endpoints. If you mean it, give --from-group %s", stranger, sourceOf(summary))
+	}
+	return nil
+}
+
+// confirmTakeover asks a person who may have meant a drill. A script is taken at its word.
+func (r *run) confirmTakeover() error {
+	keyboard, isFile := r.command.InOrStdin().(*os.File)
+	if !isFile || !xterm.IsTerminal(int(keyboard.Fd())) || !r.onTerminal() {
+		return nil
+	}
+	fmt.Fprint(r.out(), "This is no drill. The reserve will take the old site's place, even if that is well,\n"+
+		"and no client that reaches the reserve goes back. Type yes to go on: ")
+	answer, _ := interruptibly(r.ctx, func() (string, error) { return bufio.NewReader(keyboard).ReadString('\n') })
+	if !strings.EqualFold(strings.TrimSpace(answer), "yes") {
+		return errors.New("the reserve goes on waiting; to practise, add --drill")
 	}
 	return nil
 }
