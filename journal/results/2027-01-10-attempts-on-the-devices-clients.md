@@ -9,6 +9,8 @@
 - [A client behind a tunnel lost its lease.](../bugs/a-client-behind-a-tunnel-lost-its-lease.md)
 - [A client replaced a link or a device.](../bugs/a-client-replaced-a-link-or-a-device.md)
 - In the first run below, one test driver ended in a write, and its last words were not kept. Two more runs did not repeat that, so the cause is unknown.
+- With 180 to 620 runnable threads on 32 cores, `TestAWriteThatIsShutOutMakesNoTryThatItCannotSeeThrough` failed in four runs of six, and `TestARefusedCertificateEndsAWatchAndLeavesNoWriteInDoubt` in one of two.
+  A write's 5 s ran out while a refusal was on its way, so it ended as unknown. That answer is true, but the tests demand the refusal. We changed neither.
 
 ## Held
 
