@@ -17,14 +17,17 @@ const (
 	censusPeriod = claimInterval
 	// recently is the most time that a lease may have left, if it is to show that its holder is in touch.
 	recently = 2 * longestSpell
+	// habitPasses is how long it takes to get used to late holders: much longer than a wave.
+	habitPasses = int(longestSpell / censusPeriod)
 )
 
 // census counts the holders that are overdue with a renewal. It goes by names, so one client counts once, however many leases it has.
 // A holder is missing if one of its leases is overdue, and it renews no other short one.
 // In a wave most are soon back, so few are missing at once. It shows in those that were overdue at their last renewal.
+// Some always were if a fleet renews at uneven times, so a wave is only what is over the usual number.
 //
 // Invariant: found is what the last pass saw.
-// Restored: each pass begins afresh, so after three periods from any state.
+// Restored: each pass begins afresh, so after three periods from any state. Each clamps usual, which fades within minutes and has no say in many.
 type census struct {
 	// at is how far the pass has got.
 	at time.Duration
@@ -32,12 +35,14 @@ type census struct {
 	holders []holderSets
 	// seen is of this pass, and found of the last.
 	seen, found absences
+	// usual is how many holders are missing or were late as a rule, times habitPasses.
+	usual int
 }
 
 type holderSets struct{ renewing, inTouch, overdue, late uint64 }
 
 type absences struct {
-	// many says that many holders are missing, and wave that many are missing or were late.
+	// many says that many holders are missing, and wave that many more than usual are missing or were late.
 	many, wave bool
 	leases     int
 	// earliest is the lowest serial number of a renewal whose successor is overdue, and lastLate the highest of a late one. Either may be zero.
@@ -67,6 +72,7 @@ func (c *census) take(t *Timers, elapsed time.Duration, epoch int64) {
 // begin makes room for 16 bits a timer, so that few names share one.
 func (c *census) begin(timers int) {
 	c.at, c.seen, c.holders = 0, absences{}, nil
+	c.usual = min(max(c.usual, 0), timers*habitPasses)
 	if c.found.leases >= fewestMissing {
 		c.holders = make([]holderSets, timers/4+1)
 	}
@@ -105,5 +111,7 @@ func (c *census) tally() (many, wave bool) {
 		troubled += bits.OnesCount64(sets.overdue&^sets.inTouch | sets.late)
 	}
 	least := max(fewestMissing, renewing/missingShare)
-	return missing >= least, troubled >= least
+	// A pass that found few leases has counted no names.
+	c.usual += min(max(troubled, min(c.seen.leases, fewestMissing))-c.usual/habitPasses, least)
+	return missing >= least, troubled >= least+c.usual/habitPasses
 }

@@ -208,22 +208,31 @@ func TestHoldersThatAlwaysRenewLateAreNotMissing(t *testing.T) {
 	}
 }
 
-// Each renews after a third to two thirds of its TTL, so at any time many were overdue at their last renewal.
-func TestKnownBugAFleetThatRenewsUnevenlyPassesForAWave(t *testing.T) {
+// renewUnevenly has each holder pause for a random time. It fails if time stands still once that has become usual.
+func renewUnevenly(t *testing.T, shortest, longest time.Duration) error {
 	slow.Test(t)
 	f, random := newFleet(t, 1600, 1600), rand.New(rand.NewPCG(1, 2))
-	var wrong error
-	for f.now < 4*time.Minute && wrong == nil {
+	for f.now < 4*time.Minute {
 		for i, back := range f.away {
 			if back == f.now || back == 0 && (int(f.now/tick)+i)%int(fleetPeriod/tick) == 0 {
-				f.away[i] = f.now + fleetPeriod + time.Duration(random.IntN(int(fleetPeriod/tick)))*tick
+				f.away[i] = f.now + shortest + time.Duration(random.IntN(int((longest-shortest)/tick)))*tick
 			}
 		}
-		if f.run(tick); f.now > 2*time.Minute && f.group[0].Timers.standstill.still {
-			wrong = fmt.Errorf("time stands still at %v, though nobody is out of touch", f.now)
+		if f.run(tick); f.now > 3*time.Minute && f.group[0].Timers.standstill.still {
+			return fmt.Errorf("time stands still at %v, though nobody is out of touch", f.now)
 		}
 	}
-	knownbug.Shows(t, wrong)
+	return nil
+}
+
+func TestAFleetThatRenewsAtAboutHalfItsTTLIsNoWave(t *testing.T) {
+	if err := renewUnevenly(t, 12*time.Second, 18*time.Second); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestKnownBugAFleetThatRenewsUnevenlyPassesForAWave(t *testing.T) {
+	knownbug.Shows(t, renewUnevenly(t, 5*time.Second, 25*time.Second))
 }
 
 func TestRestartsDoNotProlongASpell(t *testing.T) {
@@ -284,7 +293,7 @@ func TestTimeStandsStillForAMinuteAtMostFromAnyState(t *testing.T) {
 				s := &r.Timers.standstill
 				*s = standstill{opened: wrong, epoch: 1, since: wrong, stood: time.Duration(wrong), ran: -time.Duration(wrong)}
 				s.sum = s.checksum()
-				r.Timers.census = census{at: time.Duration(wrong), found: absences{true, true, int(wrong), wrong, wrong}}
+				r.Timers.census = census{at: time.Duration(wrong), found: absences{true, true, int(wrong), wrong, wrong}, usual: int(wrong)}
 			}
 			f.lose(1, never)
 			f.losesAfter(fleetTTL-fleetPeriod-tick, 0)

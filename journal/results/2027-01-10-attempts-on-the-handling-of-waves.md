@@ -19,10 +19,7 @@ In the model of `kv`'s tests, 2,000 holders with a TTL of 30 s renewed after ran
 | 10 to 22 s | 25 s | 26 s |
 | 5 to 25 s | 29 s | 29 s |
 
-No lease was lost. The fault is older than the rule, which widens it. It is open: `TestKnownBugAFleetThatRenewsUnevenlyPassesForAWave`.
-
-We tried counting only the late holders beyond a usual number, which rose over a minute and fell at once. That changed nothing, probably because few are late while time stands still, so the usual number falls again.
-A number that also falls slowly may do. It was not measured.
+No lease was lost. The fault is older than the rule, which widened it. [That part is mended](../bugs/uneven-renewals-passed-for-a-wave.md), and the older one is open: `TestKnownBugAFleetThatRenewsUnevenlyPassesForAWave`.
 
 ## Records
 
@@ -33,6 +30,7 @@ A number that also falls slowly may do. It was not measured.
 | witness, direct | the six partitions below | 18,627 | all held | two missed the 30 s |
 | `torture random`, three replicas | a full disk and kills | 198 | none wrong; `durable` and `locks` undecided | **no write for 112 s** |
 | the same seed, without the other three groups | 21, with pauses, cuts, a reboot of all and corruption | 11,186 | all held | held |
+| witness, two gateways, without the other groups | `gateways_lose_their_replicas three_sides power_cut ring` | 22,343 | all held | held: all healed within 5.2 s |
 
 In the witness's runs every replica took a write within 30 s of each fault, but some kept leaving `serving`, as they did before any fault. In the first run of `torture` a process took 13 s to start, and the run ended before its other scenarios.
 We take both for starvation, but ran no older program beside them.
@@ -44,4 +42,5 @@ so the grace for a slow election did not prolong them. With one replica as a bri
 
 ## Not tried
 
-Running out of descriptors, the bound on memory with many clients, spared renewals in a real overload, lossy links, and warming on a slow disk were only read.
+A replica with 1,024 descriptors that was offered 2,000 connections served 495, and took a write afterwards. That reaches the count of callers, and not the rule for the last descriptors.
+That rule, the bound on memory with many clients, spared renewals in a real overload, lossy links, and warming on a slow disk were only read.
