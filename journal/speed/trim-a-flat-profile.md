@@ -70,6 +70,18 @@ Nine cheap replicas on a quiet machine, with 500 MB, disks in memory, limited ri
 So at 100,000 nothing was gained. A replica then uses 1.7 of its two cores, and the rig's own wire 3.4 of its four, with a p99 of 10 to 16 ms late.
 At 84,000 ops/s on separate machines the checkpointer was 29% of a replica. Over a third of that went in following chains through the index of blobs, which it does several times for each changed chunk. That is where to look next.
 
+A second set, without the rarer savepoints, met a busy host. It had 12 s of `grid`, and then 10 s of `writes`, both at 50,000 ops/s. No answer was wrong.
+
+| | `00e228b` | after |
+| --- | --- | --- |
+| `grid`: µs an operation | 173; 201; 201 | 160; 203; 200 |
+| p99, ms | 72; 98; 93 | 67; 89; 89 |
+| the host took | 0; 15%; 8% | 0; 10%; 12% |
+| `writes`: failed | 53%; 40%; none, with a p99 of 598 | 84%; 37%; 94% |
+| the host took | 0; 8%; 0 | 32%; 10%; 29% |
+
+Only the middle pair of `writes` had like conditions. So its aim of a p99 of 100 is **missed,** and a loss against `00e228b` is neither shown nor ruled out. The renewed profile's own gain was not measured.
+
 ## What rarer savepoints cost
 
 In `BenchmarkWear`, with `-wear-seconds 240 -wear-scale 4`, they wrote 10.23 MB/s against 10.17, with 15.6 syncs a second against 17.9. The machine was too crowded to time that.
