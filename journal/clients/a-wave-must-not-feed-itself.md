@@ -18,5 +18,7 @@ The wait is also long while the group is cold, when handshakes should hurry. Nei
 **Choice.** Each connection has one renewal in 3 s that no overload refuses (`admission.Spared`). A replica keeps its streams for 4 s while it hears a majority of which none is better off (`local.Backend.Grace`).
 And no client gets one of the last 160 descriptors, by the number that the kernel gave its socket, and not by a count (`access.LastDescriptor`).
 
+Together they end the collapse: the survivors keep 94% of their own clients. But only 96% of the fleet is back after 56 s, so the target of 30 s is missed. [The runs](../results/2027-01-10-where-the-time-goes.md#after-the-changes) show each rule's part.
+
 **Wrong guesses.** That [handshakes take only the time that is left](handshakes-take-the-time-that-is-left.md). Their garbage is collected at everybody's expense, and on these machines the kernel shares the cores with the network.
 That sparing renewals would be enough: the first election then cost 20,000 clients.

@@ -41,3 +41,36 @@ A gateway in a wave of reconnects: TLS 33%, of which a third is ML-KEM, the coll
 - **Pushing found a fault that no smaller run had.** The fleet's run ends by changing all 200,000 setpoints at once. That began a second wave of reconnects, which lost 1,052 leases, and
   [left a gateway collecting garbage without pause](../bugs/a-gateway-collected-garbage-without-pause.md). In a second run two gateways stayed for 12 s with a slow replica, and lost 10,000 clients each. The others were soon full, and 1,599 leases ended.
   The faults themselves cost no lease.
+
+## After the changes
+
+**The questions.** Do the fixes end the fleet's second wave? Does a fleet of 90,000 with no gateway outlive four deaths here, as it does on one machine? And is `grid` any better than at `00e228b`?
+The replicas' and the load's machines were the same, and the gateways' were new. The fleet's runs are single ones, built without the compiler's profile.
+
+| job | took | the limit | half; 90%; the last | computing, cores | why the last were last |
+|---|---|---|---|---|---|
+| 200,000 at `36cd2e43`: a dispatch | 0.9 to 2.0 s | 0.3 s | half at 0.39 s, and 99% at 0.7 to 1.9 | a replica 0.97, a gateway 0.49 | not isolated |
+| one made as four replicas died | 2.8 s, and nobody reconnected | the same, and an election | half at 0.8 s, and 99% at 2.6 | | gateways had to move |
+| the replicas lose power | all back in 42 s, and **no lease lost,** in the change of all setpoints either | 19 s | 21; 32; 42 s | | the first write took 11 s, and the load's handshakes ran up to 8 s late |
+| 90,000, no gateway, four killed, before [the rules for a wave](../clients/a-wave-must-not-feed-itself.md) | **a collapse:** 27,000 were in touch after 40 s | 5 s: 8,000 handshakes for each survivor | | program 1.5; idle 0.45 | refused renewals, and an election |
+| with spared renewals alone | 20,000 left at the first election; 61,000 were in touch after 40 s | | | 1.4 | the same election |
+| with the grace too | 96% were back after 56 s, and 198 leases ended | | 90% at 43 s; 102 not in two minutes | handshakes 21% and the collector 27%, in the run before | survivors kept 94% of their own. They elected a leader about every 10 s |
+
+`grid` at 50,000 was run for 30 s at a time, a minute after a restart, with no cap on the disks. No answer was wrong.
+
+| state | program | refused | p50, p99, ms | a batch's wait, ms | the host took, cores |
+|---|---|---|---|---|---|
+| fresh | `00e228b` | none; none; none | 93, 344; 90, 365; 98, 377 | 74; 76; 76 | 0.22; 0.14; 0.19 |
+| a copy of that, in turns with the last of those | `e3ba311c` | **11%; 2.7%** | 152; 112 | 136; 103 | 0.26; 0.20 |
+| after an hour of faults and fleets | `e3ba311c` | **18%; 14%; 17%** | 190; 182; 231 | 143; 141; 172 | 0.26; 0.48; 0.43 |
+| the same | `b2c32617` | **8%** | 141 | 125 | 0.21 |
+
+**So at their limit these machines now refuse calls that `00e228b` served.** The program takes the same 1.1 cores. On the fresh state most refusals came in spells of a few seconds, and in the first run one replica was still catching up.
+We have not found which change did it. On the older state the checkpointer is 21 to 25% of a replica, and not 14%; `00e228b` was not tried on such a state.
+
+## What stands in the way
+
+- **Calm:** a replica gets about one core, and clients' packets take another. Applying is a third of the first, and [its profile is flat](../speed/trim-a-flat-profile.md). Gateways take the packets away.
+- **A power cut under `grid`** was not run again here. The disk allows 99% of the load only after about 40 s.
+- **A power cut under a fleet:** a controller leaves after 5 s without an answer, and the group takes longer than that to write. So all shake hands again, at 1.3 ms or more each.
+- **A wave at a replica:** the collector scans the connections' memory, and its room for garbage ignores them. We suspect it of the stalls that cause the elections, but did not trace those.
