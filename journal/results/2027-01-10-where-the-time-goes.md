@@ -60,8 +60,8 @@ The replicas' and the load's machines were the same, and the gateways' were new.
 
 | state | program | refused | p50, p99, ms | a batch's wait, ms | the host took, cores |
 |---|---|---|---|---|---|
-| fresh | `00e228b` | none; none; none | 93, 344; 90, 365; 98, 377 | 74; 76; 76 | 0.22; 0.14; 0.19 |
-| a copy of that, in turns with the last of those | `e3ba311c` | **11%; 2.7%** | 152; 112 | 136; 103 | 0.26; 0.20 |
+| fresh | `00e228b` | none in five | 93, 344; 90, 365; 98, 377; 96, 356; 112, 377 | 74; 76; 76; 83; 98 | 0.22; 0.14; 0.19; 0.25; 0.21 |
+| a copy of that, in turns with the last three of those | `e3ba311c` | **11%; 2.7%; 1.6%** | 152; 112; 122 | 136; 103; 101 | 0.26; 0.20; 0.29 |
 | after an hour of faults and fleets | `e3ba311c` | **18%; 14%; 17%** | 190; 182; 231 | 143; 141; 172 | 0.26; 0.48; 0.43 |
 | the same | `b2c32617` | **8%** | 141 | 125 | 0.21 |
 
