@@ -12,7 +12,8 @@
 //	writer.go     appending, and going on after a restart
 //	upkeep.go     finding damage, and dropping old files
 //	moment.go     choosing a cut, and turning it into a backup's pages
-//	extras.go     audit trails and revocations
+//	extras.go     revocations
+//	trail.go      audit trails
 //
 // Invariant: the last cut that is labelled restorable has an unbroken chain back to the start of a whole base.
 // Restored: the upkeep reads that chain again and again. If it is broken, whether by the disk or by this process's
