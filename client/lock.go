@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"strings"
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/base/timeline"
 )
 
 // LockOptions may be left zero.
@@ -25,7 +23,8 @@ type LockOptions struct {
 }
 
 // Lock is a lock that is held. Waiters get it in the order in which they came.
-// After an epoch that may have lost writes, they go to the back of the queue once.
+// After an epoch that may have lost writes, they go to the back of the queue once,
+// and nobody joins an empty queue before its [LockOptions.Grace] is over.
 //
 // Each holder and waiter has a key under name + "/", as with etcd's locks, which
 // these exclude.
@@ -37,6 +36,8 @@ type Lock struct {
 	token  uint64
 	// rivals is the queue, or the part of it between two markers that has the key.
 	rivals Span
+	// settledIn is the latest epoch in which its wait was found to be over, which its key then says too.
+	settledIn uint64
 }
 
 // Lock waits for a lock. The context covers only the wait.
@@ -143,12 +144,9 @@ func (l *Lock) acquire(ctx context.Context, value []byte, grace time.Duration, w
 	defer cancel()
 	defer context.AfterFunc(l.lease.ctx, cancel)()
 
-	joined, err := l.client.Do(ctx, Put(l.key, value).WithLease(l.lease.id))
-	if err != nil {
+	if err := l.join(ctx, value, grace); err != nil {
 		return err
 	}
-	l.token = joined.Stamp.Index
-	l.lease.guardWith(l.queued(), joined.Stamp.Epoch)
 	for {
 		queue, err := l.look(ctx)
 		switch {
@@ -163,7 +161,7 @@ func (l *Lock) acquire(ctx context.Context, value []byte, grace time.Duration, w
 				return err
 			}
 		default:
-			settled, err := l.settle(ctx, queue.Stamp, grace)
+			settled, err := l.settle(ctx, queue.Stamp.Epoch, grace)
 			if err != nil {
 				return err
 			} else if settled && l.lease.guardWith(l.Held(), queue.Stamp.Epoch) {
@@ -240,34 +238,3 @@ func (c *Client) awaitChange(ctx context.Context, span Span, after Stamp, passiv
 // markerSuffix ends the keys that earlier versions left after a loss. That of the lock "a/b" lies in
 // the queue of "a", and never leaves. Only this client gets past one, and it takes up no key that a reset brought back.
 const markerSuffix = ".epoch"
-
-// settleInterval is about how often the group brings its time since a loss up to date.
-const settleInterval = 500 * time.Millisecond
-
-// settle reports whether no forgotten holder can still be at work in an epoch. If one can,
-// it waits for a while, and the queue has to be looked at again.
-// A key from before a loss never wins, since the lost writes may have passed the lock to one behind it.
-func (l *Lock) settle(ctx context.Context, at Stamp, grace time.Duration) (bool, error) {
-	if timeline.IsFirst(at.Epoch, at.Index) {
-		return true, nil
-	}
-	response, err := l.client.Ask(ctx, &pb.Request{Op: &pb.Request_Epochs{Epochs: &pb.EpochsRequest{Lock: []byte(l.name)}}})
-	if err != nil || stampOf(response).Epoch != at.Epoch {
-		return false, err
-	} else if l.token <= response.GetEpochs().LastLoss() {
-		return false, errLostPlace
-	}
-	// A forgotten holder's last good renewal was before the epoch opened, and so
-	// before this client first saw it.
-	l.client.mutex.Lock()
-	seen := l.client.witness.epochSeen
-	l.client.unlock()
-	left := min(response.GetEpochs().GraceLeft(grace), response.GetEpochs().Grace(grace)-time.Since(seen))
-	if left <= 0 {
-		return true, nil
-	}
-	if err := sleep(ctx, min(left, settleInterval)); err != nil {
-		return false, fmt.Errorf("keelhaul: waiting out a reset that lost data: %w", err)
-	}
-	return false, nil
-}

@@ -9,3 +9,6 @@
 **Fix.** It joins at once, and waits at the head.
 
 **Test.** `TestLockKeepsThePlaceOfAClientThatPollsInAGrace`.
+
+**Since then.** That key [made an observer name a waiter](an-observer-named-a-waiter-beside-the-holder.md). A call now joins at once only behind another key.
+The test is the expected failure `TestKnownBugThoseWhoFindAQueueEmptyDuringTheGraceHaveNoOrder`.

@@ -2,6 +2,9 @@
 //
 // A key can be at the head of its queue while its client waits out a loss. It is then no leader, since a forgotten
 // one may be at work. Nor is a key whose client has been refused, however long it stays.
+//
+// An observer of clientv3's takes the first key that is put in an empty queue for the leader's, and asks nobody.
+// So no client puts a key in an empty queue before its wait is over.
 package leads
 
 import (
@@ -31,8 +34,23 @@ func Front(name []byte) *v1.RangeRequest {
 	}
 }
 
+// InUse holds while a queue has a key.
+func InUse(name []byte) *v1.Compare {
+	queue := Front(name)
+	return &v1.Compare{Key: queue.Key, RangeEnd: queue.RangeEnd, Target: v1.CompareTarget_COMPARE_TARGET_CREATE, Relation: v1.Relation_RELATION_GREATER}
+}
+
 // Stem is what the keys of a lease in a queue begin with.
 func Stem(name []byte, lease int64) []byte { return fmt.Appendf(nil, "%s/%x", name, lease) }
+
+// Each place in a queue bears one of these notes, or a [RefusalNote].
+const (
+	// PlaceNote is for a key whose wait after a loss is its lease's TTL, by the group's time.
+	PlaceNote = 1
+	// A client that times its own wait says on its key whether that is over, and holds no lock until it says so.
+	// Neither note counts for a later loss.
+	WaitingNote, SettledNote = -1, -2
+)
 
 // RefusalNote says that a key's client has been refused since a loss. No note from before that loss is as high.
 func RefusalNote(loss int64) int64 { return loss + 1 }
@@ -68,20 +86,23 @@ func (ask Ask) Until(name []byte, front *v1.Response, mayBePlain bool) (time.Dur
 	if err != nil || loss == 0 {
 		return 0, err
 	}
-	noted, err := ask.read(func() *v1.RangeRequest { return &v1.RangeRequest{Key: found[0].Key, QueuedAt: true} })
-	switch {
+	noted, err := ask.noted(found[0], loss)
+	stale := found[0].CreateRevision <= loss
+	switch note := noted.GetQueuedAt(); {
 	case err != nil:
 		return 0, err
-	case noted.GetQueuedAt() == RefusalNote(loss):
-		return longestPause, nil
-	case found[0].CreateRevision <= loss && noted.GetCreateRevision() != found[0].CreateRevision: // it has gone, and any refusal with it
+	case noted == nil:
 		return shortestPause, nil
-	}
-	left := epochs.GetEpochs().GraceLeft(time.Duration(noted.GetLeaseTtl()) * time.Second)
-	if left == 0 || mayBePlain && noted.GetQueuedAt() == 0 {
+	case note == RefusalNote(loss), note == WaitingNote && !stale:
+		return longestPause, nil
+	case note == SettledNote && !stale, note == 0 && mayBePlain:
 		return 0, nil
 	}
-	if found[0].CreateRevision <= loss { // the leader with which the epoch opened stays
+	left := epochs.GetEpochs().GraceLeft(time.Duration(noted.LeaseTtl) * time.Second)
+	if left == 0 {
+		return 0, nil
+	}
+	if stale && noted.QueuedAt != WaitingNote { // the leader with which the epoch opened stays
 		then, err := ask.read(func() *v1.RangeRequest {
 			front := Front(name)
 			front.Revision = loss
@@ -92,4 +113,23 @@ func (ask Ask) Until(name []byte, front *v1.Response, mayBePlain bool) (time.Dur
 		}
 	}
 	return min(max(left, shortestPause), longestPause), nil
+}
+
+// noted reads a key with its note and its lease's TTL. It returns nil if it cannot tell those any more.
+func (ask Ask) noted(key *v1.KeyValue, loss int64) (*v1.KeyValue, error) {
+	now, err := ask.read(func() *v1.RangeRequest { return &v1.RangeRequest{Key: key.Key, QueuedAt: true} })
+	if err != nil || now.GetCreateRevision() == key.CreateRevision {
+		return now, err
+	} else if key.CreateRevision <= loss { // any refusal has gone with it
+		return nil, nil
+	}
+	then, err := ask.read(func() *v1.RangeRequest {
+		return &v1.RangeRequest{Key: key.Key, Revision: key.ModRevision, QueuedAt: true}
+	})
+	if err == v1.Error_ERROR_COMPACTED || err == nil && then.GetLeaseTtl() == 0 {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return &v1.KeyValue{QueuedAt: PlaceNote, LeaseTtl: then.LeaseTtl}, nil
 }

@@ -171,3 +171,24 @@ func TestACandidateWhoseKeyALossTookDoesNotWaitBehindItsEarlierOne(t *testing.T)
 		})
 	}
 }
+
+// An observer that lags looks at a queue as it was.
+func TestACandidateThatWithdrewDuringTheGraceIsNotNamedAfterwards(t *testing.T) {
+	for _, revokes := range []bool{false, true} {
+		play(t, func(s *scene) {
+			quitter, lease := s.briefLease(), s.briefLease()
+			s.enterByRecipe(quitter)
+			s.group.RollCall(0)
+			put := recipe(lease, true).Success[0].GetRequestPut()
+			must(s.Put(s.Context(), put))
+			s.release(quitter)
+			front := must(s.frontAt(s.Context(), []byte("x"), 0))
+			if must(s.DeleteRange(s.Context(), &pb.DeleteRangeRequest{Key: put.Key})); revokes {
+				must(s.LeaseRevoke(s.Context(), &pb.LeaseRevokeRequest{ID: lease}))
+			}
+			if pause := must(s.queues().UntilLeads(s.Context(), []byte("x"), front, false)); pause == 0 {
+				s.Error("it is named:", front)
+			}
+		})
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/leads"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 )
@@ -75,7 +76,7 @@ func (q Queues) tryAwait(ctx context.Context, r *v1.RangeRequest, p *Place) (*v1
 	case p.revision <= loss:
 		return nil, q.refuse(ctx, p, loss)
 	case found[0].QueuedAt == 0:
-		_, err = q.rewrite(ctx, p, placeNote, false)
+		_, err = q.rewrite(ctx, p, leads.PlaceNote, false)
 	}
 	switch {
 	case err == v1.Error_ERROR_DENIED: // so the key is not the caller's

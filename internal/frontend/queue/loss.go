@@ -47,14 +47,9 @@ func (q Queues) awaitGrace(ctx context.Context, p *Place) error {
 	}
 }
 
-// joinsIn returns the only epoch in which a place's key may be put, or zero for any. An observer of
-// clientv3's takes the first key that it sees for the leader's, and a later epoch may begin with a grace.
-func (p *Place) joinsIn() uint64 {
-	if p.polls() {
-		return 0
-	}
-	return cmp.Or(p.settled, math.MaxUint64)
-}
+// joinsIn returns the only epoch in which a place's key may be put in an empty queue: see package leads.
+// A later epoch may begin with a grace.
+func (p *Place) joinsIn() uint64 { return cmp.Or(p.settled, math.MaxUint64) }
 
 // graceLeft is one step of awaitGrace.
 func (q Queues) graceLeft(ctx context.Context, p *Place) (left, ttl time.Duration, err error) {

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/leads"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 )
 
@@ -101,7 +102,7 @@ func (q Queues) tryRecipe(ctx context.Context, request *v1.Request, p *Place) (r
 func (p *Place) joiningBy(recipe *v1.Request) *v1.Request {
 	request := proto.CloneOf(recipe)
 	if request.GetTxn().Compare[0].Epoch = p.joinsIn(); !p.mayBePlain {
-		request.GetTxn().Success[0].GetPut().QueuedAt = placeNote
+		request.GetTxn().Success[0].GetPut().QueuedAt = leads.PlaceNote
 	}
 	return request
 }

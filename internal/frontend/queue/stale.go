@@ -23,9 +23,6 @@ import (
 var ErrStale = errors.New("an epoch may have lost writes since this key joined its queue, so another client may hold this lock: " +
 	"stop using it, and ask again to join the back of its queue")
 
-// placeNote says that a key is a place in a queue. So does any other note.
-const placeNote = 1
-
 // isFirst reports whether a response is of the group's first epoch, before which nothing can have been lost.
 func isFirst(at *v1.Header) bool { return timeline.IsFirst(at.Epoch, at.Index) }
 
@@ -48,7 +45,7 @@ func (q Queues) requeue(ctx context.Context, p *Place, loss int64) (*v1.Response
 			return nil, q.refuse(ctx, p, loss)
 		}
 	}
-	response, err := q.rewrite(ctx, p, placeNote, true)
+	response, err := q.rewrite(ctx, p, leads.PlaceNote, true)
 	if err == nil {
 		p.created(response.Header)
 	}

@@ -10,6 +10,7 @@ import (
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/base/leads"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/watch"
@@ -31,7 +32,7 @@ type Claim struct {
 	// IsLock is for a lock, which gives a new key a nonce, and leaves the value of one that it takes up.
 	IsLock bool
 	// Until, if set, is for a client that polls. Its call ends then with ErrWaiting, and however
-	// the call ends, its key stays in the queue for the next one.
+	// the call ends, its key stays in the queue for the next one. It has none while it waits out a loss before an empty queue.
 	Until time.Time
 }
 
@@ -171,12 +172,12 @@ func (q Queues) Contend(ctx context.Context, claim Claim) (*Win, error) {
 
 // join keeps the place that the lease already has, if any.
 func (q Queues) join(ctx context.Context, p *Place) error {
-	if !p.polls() { // A client that polls is promised a place, so it waits out a loss at the head.
-		if own, err := q.ownKeyOrGrace(ctx, p); err != nil {
-			return err
-		} else if own != nil {
-			return q.takeUp(ctx, p, own)
-		}
+	if p.polls() { // It may take a place behind another key at once. Any error comes again below.
+		_, _, _ = q.graceLeft(ctx, p)
+	} else if own, err := q.ownKeyOrGrace(ctx, p); err != nil {
+		return err
+	} else if own != nil {
+		return q.takeUp(ctx, p, own)
 	}
 	// No key that was created up to the index "seen" is the lease's.
 	for seen := int64(0); ; {
@@ -199,7 +200,7 @@ func (q Queues) join(ctx context.Context, p *Place) error {
 		if own := keysOf(p.stem(), response.GetTxn().Results[0].GetRange()); len(own) > 0 {
 			return q.takeUp(ctx, p, own[0])
 		}
-		if !p.polls() && p.settled != response.Header.Epoch {
+		if p.settled != response.Header.Epoch {
 			if err := q.awaitGrace(ctx, p); err != nil {
 				return err
 			}
@@ -223,10 +224,14 @@ func (q Queues) ownKeyOrGrace(ctx context.Context, p *Place) (*v1.KeyValue, erro
 // joining puts the place's key, or else reads those that may be its lease's.
 func (p *Place) joining(seen int64) *v1.TxnRequest {
 	near := around(p.stem())
-	put := &v1.Op{Op: &v1.Op_Put{Put: &v1.PutRequest{Key: p.key(), Value: p.Value, Lease: p.Lease, QueuedAt: placeNote}}}
+	put := &v1.Op{Op: &v1.Op_Put{Put: &v1.PutRequest{Key: p.key(), Value: p.Value, Lease: p.Lease, QueuedAt: leads.PlaceNote}}}
 	absent := createdAt(near.Key, seen+1)
 	absent.RangeEnd, absent.Relation, absent.Epoch = near.RangeEnd, v1.Relation_RELATION_LESS, p.joinsIn()
-	return &v1.TxnRequest{Compare: []*v1.Compare{absent}, Success: []*v1.Op{put}, Failure: []*v1.Op{{Op: &v1.Op_Range{Range: near}}}}
+	conditions := []*v1.Compare{absent}
+	if p.polls() && p.settled == 0 {
+		absent.Epoch, conditions = 0, append(conditions, leads.InUse(p.Name))
+	}
+	return &v1.TxnRequest{Compare: conditions, Success: []*v1.Op{put}, Failure: []*v1.Op{{Op: &v1.Op_Range{Range: near}}}}
 }
 
 // takeUp makes a key that an earlier call created the place of this one.

@@ -1,0 +1,70 @@
+package httpapi
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
+)
+
+// These tests are of clients that poll while a lock waits out a loss.
+
+// clientv3's Observe would take that key for the leader's.
+func TestAClientThatPollsPutsNoKeyInAnEmptyQueueDuringTheGrace(t *testing.T) {
+	for _, wait := range []int{0, 500} {
+		play(t, func(s *scene) {
+			s.group.RollCall(0)
+			due, lease := time.Now().Add(10*time.Second), s.lease(10)
+			for time.Until(due) > time.Second {
+				s.postf("lock", lockBody, lease, wait).has(`"held":false`)
+				s.post("list", `{"prefix":"l/"}`).has(`"entries":[]`)
+				s.keep(time.Second, lease)
+			}
+			s.keep(2*time.Second, lease)
+			s.postf("lock", lockBody, lease, wait).has(`"held":true`)
+			s.post("leader", `{"name":"l"}`).has(`"found":true`)
+		})
+	}
+}
+
+// overtaken reports whether a client that calls once loses its turn to a later one that polls throughout the grace.
+func (s *scene) overtaken(meanwhile func()) bool {
+	first, second := s.lease(10), s.lease(10)
+	s.postf("lock", lockBody, first, 0).has(`"held":false`)
+	meanwhile()
+	for range 15 {
+		if s.postf("lock", lockBody, second, 1000).has("200 ").fields["held"] == true {
+			return true
+		}
+		s.postf("lease/renew", `{"lease":%q}`, first)
+		s.postf("lease/renew", `{"lease":%q}`, second)
+	}
+	s.postf("lock", lockBody, first, 0).has(`"held":true`)
+	return false
+}
+
+func TestAClientThatPollsKeepsItsPlaceBehindAnotherKeyDuringTheGrace(t *testing.T) {
+	play(t, func(s *scene) {
+		holder := s.lease(10)
+		s.postf("lock", lockBody, holder, 0).has(`"held":true`)
+		s.group.RollCall(0)
+		if s.overtaken(func() {
+			s.postf("lease/revoke", `{"lease":%q}`, holder).has("200 ")
+			s.post("leader", `{"name":"l"}`).has(`"found":false`, `"settling":true`)
+		}) {
+			s.Error("a later caller got the lock first")
+		}
+	})
+}
+
+func TestKnownBugThoseWhoFindAQueueEmptyDuringTheGraceHaveNoOrder(t *testing.T) {
+	play(t, func(s *scene) {
+		s.group.RollCall(0)
+		var wrong error
+		if s.overtaken(func() {}) {
+			wrong = errors.New("a later caller got the lock first")
+		}
+		knownbug.Shows(s, wrong)
+	})
+}
