@@ -1,6 +1,9 @@
 package consensus
 
-import . "github.com/keelhaul/keelhaul/internal/consensus/protocol"
+import (
+	"github.com/keelhaul/keelhaul/internal/base/format"
+	. "github.com/keelhaul/keelhaul/internal/consensus/protocol"
+)
 
 // The path of a request, in order. A write is a batch (onSubmit), which the leader names in an
 // entry (propose). Each replica stores the entry (writeToDisk) and votes (onWritten). Each counts
@@ -46,7 +49,6 @@ func (n *Node) propose(ticked bool) {
 	if n.leadership.roomForBatches(env, &n.applier, e) && n.inbox.unordered(env, &n.peers, tip) {
 		bodies = n.inbox.order(env, e)
 	}
-	e.Format7 = len(bodies) > 0
 	n.leadership.markQueued(env, &n.peers, &n.applier, e)
 	if ticked {
 		admit(env, &n.peers, e)
@@ -64,7 +66,7 @@ func (n *Node) propose(ticked bool) {
 func (n *Node) appendEntry(e *Entry, bodies []Batch) {
 	env := &n.env
 	settleHandovers(env, &n.peers, e)
-	e.Sealed = n.sealedBefore(e)
+	e.Rules, e.Sealed = format.Current, n.sealedBefore(e)
 	env.Signer.SignEntry(e)
 	n.leadership.onAppended(env, e)
 	if it := n.addEntry(e); it != nil {

@@ -101,7 +101,7 @@ func (a *auditor) admitsAll(under func(prefix []byte) span) bool {
 // cause is for an ending that the current request begins.
 func (a *auditor) cause() *cause {
 	c := &cause{kind: a.request.deletion, name: a.label.GetName(), address: a.label.GetAddress()}
-	if a.slicing {
+	if a.slicing() {
 		c.millis, c.earlier = a.label.GetMillis(), a.label.GetEarlier()
 	}
 	return c
@@ -183,7 +183,7 @@ func (a *auditor) set(r *pb.AuditSetRequest) *pb.AuditTrails {
 		a.fail(pb.Error_ERROR_INVALID_AUDIT)
 	case a.label == nil:
 		a.fail(pb.Error_ERROR_UNLABELLED)
-	case a.slicing && a.hasUnswept(r.Prefix): // which were deleted under the trail as it is
+	case a.slicing() && a.hasUnswept(r.Prefix): // which were deleted under the trail as it is
 		a.fail(pb.Error_ERROR_BUSY)
 	}
 	if a.requireExact(); a.failed() || a.abandoned() {

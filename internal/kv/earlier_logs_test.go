@@ -8,12 +8,14 @@ import (
 	"github.com/zeebo/xxh3"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/format"
 	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
-func unsliced(batch Batch) Batch {
-	batch.Unsliced = true
-	return batch
+func (r rig) applyBy(rules format.Rules, batches ...Batch) Outcome {
+	outcome, claims := r.ApplyTentatively(Entry{Rules: rules, Batches: batches}, 0)
+	r.Credit(claims)
+	return outcome
 }
 
 // The sums are of each entry's work and root in the program of b2c32617. Work decides where a slice ends, and what a client owes.
@@ -33,7 +35,7 @@ func TestAnEarlierProgramsLogOfEndingsReplaysToItsRoots(t *testing.T) {
 					batch.Data = as.AppendRequest(batch.Data, request)
 				}
 			}
-			r.Apply([]Batch{unsliced(batch)}, 0)
+			r.applyBy(format.Unsliced, batch)
 			fmt.Fprint(sum, r.tx.store.Work(), r.tx.store.Root())
 		}
 		r.TakeFormat7()
@@ -66,7 +68,7 @@ func TestAnEarlierProgramsEntrySeesNoKeyOfADeletedRange(t *testing.T) {
 	r := withLargeRange(t, Limits{})
 	r.must(deleteLarge)
 	request := txn(countLarge, put("other", ""))
-	if got := show(r.open(r.Apply([]Batch{unsliced(batchOf(request))}, 0).Responses[0][0], encoded(request))); got != "true (of 0) (ok)" {
+	if got := show(r.open(r.applyBy(format.Unsliced, batchOf(request)).Responses[0][0], encoded(request))); got != "true (of 0) (ok)" {
 		t.Error(got)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/format"
 	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
@@ -121,8 +122,8 @@ func (k *endingKeeper) of(lease int64) *ending {
 
 // onlyLeasesEnd reports whether an entry is an earlier program's, and finds no range ending. Its requests must not look for one then,
 // or they would be charged more than they were. It comes before the entry's run, whose charges depend on every access.
-func (k *endingKeeper) onlyLeasesEnd(batches []Batch) bool {
-	if len(batches) == 0 || k.store.Incomplete() || slices.ContainsFunc(batches, func(b Batch) bool { return !b.Unsliced }) {
+func (k *endingKeeper) onlyLeasesEnd(e *Entry) bool {
+	if e.Rules != format.Unsliced || len(e.Batches) == 0 || k.store.Incomplete() {
 		return false
 	}
 	from := records.append(endingRows().from)

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/format"
 	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
@@ -37,8 +38,8 @@ func TestALargeLeaseEndsInOneRevision(t *testing.T) {
 	if err != nil || len(changes.Events) > 0 || changes.First != changes.Last+1 || r.totals().Keys < 5000 {
 		t.Fatalf("watchers were given %d events, and %v is left", len(changes.Events), r.totals())
 	}
-	earlier := unsliced(batchOf(put("1/0009999", "")))
-	if got := r.open(r.Apply([]Batch{earlier}, 0).Responses[0][0], encoded(put("1/0009999", ""))); show(got) != "BUSY" {
+	earlier := batchOf(put("1/0009999", ""))
+	if got := r.open(r.applyBy(format.Unsliced, earlier).Responses[0][0], encoded(put("1/0009999", ""))); show(got) != "BUSY" {
 		t.Fatal("in an earlier program's log, a put of an unswept key got", got)
 	}
 	r.expect(grant(1, 5), "BUSY")

@@ -5,6 +5,8 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/base/format"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
@@ -14,26 +16,34 @@ type Batch struct {
 	// Data is made by AppendRequest, Tick, Claim or Propose. The concatenation of two such values
 	// is also valid, and so is what Pack makes of one.
 	Data []byte
-	// Unsliced marks a batch of an earlier program's log, which must do again what it did: delete a range at once, and
-	// as much of a lease as a request may, and refuse a write of an unswept key.
-	Unsliced bool
+}
+
+// Entry is a log entry that opens no epoch.
+type Entry struct {
+	Position uint64
+	Rules    format.Rules
+	Batches  []Batch
+	// A Queued entry gets only what the entries before it have left: see ration.go.
+	// Opens is set for a ballot's first entry, after which the members may change.
+	Queued, Opens bool
+	Sealed        protocol.SealedIndex
 }
 
 // apply executes an entry: its requests, and then the upkeep that they leave.
-func (m *Machine) apply(batches []Batch, keepSeat int, queued, onlyLeasesEnd bool) (outcome Outcome) {
+func (m *Machine) apply(e *Entry, keepSeat int, onlyLeasesEnd bool) (outcome Outcome) {
 	tx := m.tx
 	if m.begin(); tx.salvage != nil && !m.salvage.resume() {
 		return Outcome{Epoch: uint64(tx.meta.epoch), Index: uint64(tx.meta.index), NeedsReset: true}
 	}
 	tx.store.StartMeter(m.Progress, tx.expectedWork())
-	tx.rangeless = onlyLeasesEnd
-	tx.joinRun(queued)
+	tx.rules, tx.rangeless = e.Rules, onlyLeasesEnd
+	tx.joinRun(e.Queued)
 	if m.history.isOverdue() {
 		tx.share = expense{-1, -1}
 	}
 	m.budget.beginEntry()
 	first := tx.meta.index + 1
-	for _, batch := range batches {
+	for _, batch := range e.Batches {
 		if batch.Seat == keepSeat {
 			outcome.Responses = append(outcome.Responses, m.applyBatch(batch, true))
 		} else {
@@ -65,7 +75,6 @@ func (m *Machine) apply(batches []Batch, keepSeat int, queued, onlyLeasesEnd boo
 
 func (m *Machine) applyBatch(batch Batch, keep bool) (responses [][]byte) {
 	var ends []int
-	m.tx.slicing = !batch.Unsliced
 	buffer := reuse(m.responseBuffer)
 	batch.Data, m.unpacked = Unpack(m.unpacked, batch.Data)
 	for author, wrapped := range Requests(batch.Data) {

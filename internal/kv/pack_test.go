@@ -12,7 +12,6 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
-	"github.com/keelhaul/keelhaul/internal/base/format"
 	"github.com/keelhaul/keelhaul/internal/base/format/golden"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
@@ -75,7 +74,7 @@ func TestPackedWritesAreLittleMoreThanTheirValues(t *testing.T) {
 func TestGoldenPackedBatch(t *testing.T) {
 	data := AppendRequest(gridBatch(rand.New(rand.NewPCG(7, 0)), 12, 3), []byte("no request"))
 	data = ByTimers.Append(data, encoded(put("a key that is quite unlike the one before", "")))
-	packed := golden.File(t, fmt.Sprintf("packed-%d.bin", format.Disk), func() []byte { return Pack(data) })
+	packed := golden.File(t, "packed-7.bin", func() []byte { return Pack(data) })
 	if len(packed) >= len(data) || !bytes.Equal(unpacked(packed), data) {
 		t.Error("it no longer unpacks as it did.", golden.Advice)
 	}

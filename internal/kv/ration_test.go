@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/format"
 )
 
 // crowdedRig has a share that two wide ranges use up.
@@ -74,7 +75,7 @@ func TestOrdinaryTransactionPassesBehindACostlyEntry(t *testing.T) {
 		puts = append(puts, put(fmt.Sprint("k", i), strings.Repeat("x", 100)))
 	}
 	queued := func(request any) pb.Error {
-		outcome, _ := r.ApplyTentatively([]Batch{batchOf(request)}, 0, true)
+		outcome, _ := r.ApplyTentatively(Entry{Rules: format.Current, Batches: []Batch{batchOf(request)}, Queued: true}, 0)
 		return r.open(outcome.Responses[0][0], encoded(request)).Error
 	}
 	for range 10 {

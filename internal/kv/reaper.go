@@ -68,7 +68,7 @@ func (p *reaper) revoke(id int64) (finished bool) {
 		p.fail(pb.Error_ERROR_BUSY)
 	case finished:
 		p.leases.remove(id, l)
-	case p.request.ending == nil && p.slicing && len(p.request.pending) == 0 && p.request.sweptKeys > 0:
+	case p.request.ending == nil && p.slicing() && len(p.request.pending) == 0 && p.request.sweptKeys > 0:
 		p.fail(pb.Error_ERROR_BUSY) // it has met only keys that went with a range, and an ending must begin with a deletion
 	case p.rationing && l.ttl > 0:
 		p.fail(pb.Error_ERROR_BUSY) // with a whole request's limits it may end at once
@@ -144,7 +144,7 @@ func (p *reaper) countVotes(r *pb.ExpiryVotes, seat int) {
 		return
 	}
 	for _, vote := range r.Votes {
-		if vote.Id == RestoreLease && p.meta.restoring == 0 && p.slicing {
+		if vote.Id == RestoreLease && p.meta.restoring == 0 && p.slicing() {
 			p.countSweepVote(vote)
 			continue
 		}

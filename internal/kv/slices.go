@@ -4,6 +4,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/format"
 	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
@@ -34,15 +35,17 @@ func (tx *transaction) hasRoomFor(key []byte, found *Record) bool {
 	return true
 }
 
+func (tx *transaction) slicing() bool { return tx.rules != format.Unsliced }
+
 func (tx *transaction) fillsSlice(keys, size int64) bool {
-	return tx.slicing && keys*sweptKeyBytes+size > tx.request.maxSlice
+	return tx.slicing() && keys*sweptKeyBytes+size > tx.request.maxSlice
 }
 
 // mayEndRange reports whether a deletion of so many keys and bytes is to be an ending. It must be its
 // request's last operation, since no later one would know of it.
 func (k *recordKeeper) mayEndRange(keys, size int64, longestKey int) bool {
 	size, limit := size+keys*sweptKeyBytes, wholeSlices*k.limits.SliceBytes
-	if !k.slicing || k.request.continues || keys < 2 || longestKey > maxEndingKey || k.withMargin(size) <= limit {
+	if !k.slicing() || k.request.continues || keys < 2 || longestKey > maxEndingKey || k.withMargin(size) <= limit {
 		return false
 	}
 	k.onBytesDecided()
@@ -77,7 +80,7 @@ func (k *recordKeeper) sweepRange(e *ending) {
 
 // awaitSweep fails a write of a key that is still unswept, because makeWay had no room or no label for it.
 func (k *recordKeeper) awaitSweep(key []byte, before *Record) {
-	if k.endings.ofKey(key, before) != nil && (!k.slicing || k.audit.admits(key)) {
+	if k.endings.ofKey(key, before) != nil && (!k.slicing() || k.audit.admits(key)) {
 		k.fail(pb.Error_ERROR_BUSY)
 	}
 }
@@ -121,7 +124,7 @@ func (p *reaper) endSlice() {
 // makeWay comes before a request. It sweeps the keys that the request may write, out of turn, and each as a slice of its own.
 // No client can see that, so it stands whatever becomes of the request.
 func (p *reaper) makeWay(r *pb.Request) {
-	if !p.slicing || !p.meta.sweeping || p.meta.restoring != 0 {
+	if !p.slicing() || !p.meta.sweeping || p.meta.restoring != 0 {
 		return
 	}
 	room, workBefore := wholeSlices*p.limits.SliceBytes, p.work()

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/format"
 	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
@@ -223,8 +224,8 @@ func TestALogOfAnEarlierProgramStillDeletesAtOnce(t *testing.T) {
 	r := withLargeRange(t, Limits{})
 	r.must(grant(1, MaxTTL))
 	r.fill(1000, onLease(1, 10))
-	batch := unsliced(batchOf(deleteLarge, &pb.LeaseRevokeRequest{Id: 1}))
-	if changes, err := DecodeChanges(r.Apply([]Batch{batch}, 0).Changes); err != nil || len(changes.Events) != 2000 || r.totals().Keys != 1 {
+	batch := batchOf(deleteLarge, &pb.LeaseRevokeRequest{Id: 1})
+	if changes, err := DecodeChanges(r.applyBy(format.Unsliced, batch).Changes); err != nil || len(changes.Events) != 2000 || r.totals().Keys != 1 {
 		t.Error(err, r.totals())
 	}
 }

@@ -7,10 +7,10 @@ import "slices"
 // the owner must keep their votes and claims until it knows that the state from which they were made is committed.
 
 // ApplyTentatively applies an entry that may never be committed. Its claims prove nothing yet, so they buy the timers no
-// time until they are passed to [Machine.Credit]. A queued entry gets only what the entries before it have left: see ration.go.
-func (m *Machine) ApplyTentatively(batches []Batch, keepSeat int, queued bool) (outcome Outcome, claims [][]byte) {
-	onlyLeasesEnd := m.endings.onlyLeasesEnd(batches)
-	m.tx.store.Run(func() { outcome = m.apply(batches, keepSeat, queued, onlyLeasesEnd) })
+// time until they are passed to [Machine.Credit].
+func (m *Machine) ApplyTentatively(e Entry, keepSeat int) (outcome Outcome, claims [][]byte) {
+	onlyLeasesEnd := m.endings.onlyLeasesEnd(&e)
+	m.tx.store.Run(func() { outcome = m.apply(&e, keepSeat, onlyLeasesEnd) })
 	claims, m.claims = m.claims, nil
 	return outcome, claims
 }

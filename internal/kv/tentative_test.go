@@ -7,13 +7,14 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/format"
 )
 
 func TestClaimBuysTimeOnlyOnceItIsCommitted(t *testing.T) {
 	g := newGroup(t, 1)
 	g.run(time.Second)
 	waiting := g.outage(time.Second)
-	_, claims := g[0].ApplyTentatively(waiting, 0, false)
+	_, claims := g[0].ApplyTentatively(Entry{Rules: format.Current, Batches: waiting}, 0)
 	if counted := g[0].Timers.timeToCount(tick); counted != 0 {
 		t.Errorf("%v counts before the commit", counted)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/format"
 	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
@@ -19,7 +20,9 @@ type transaction struct {
 
 	// The call.
 	limits Limits // as given, with the defaults
-	meta   meta
+	// rules are the entry's. A call that is not in the log has the current ones.
+	rules format.Rules
+	meta  meta
 	meter
 	// salvage is nil unless the store has lost ranges. It then takes over each step that may meet one.
 	salvage *salvage
@@ -27,7 +30,6 @@ type transaction struct {
 	// unlisted says that changes lacks the events of one of its revisions, and sweptBytes is their size: see endings.go.
 	unlisted   bool
 	sweptBytes int64
-	slicing    bool   // the current batch is not Unsliced
 	rangeless  bool   // see endingKeeper.onlyLeasesEnd
 	reading    bool   // so the store does not change
 	counts     counts // see reread.go
@@ -48,7 +50,7 @@ func (tx *transaction) begin() {
 	tx.store.StartMeter(nil, 0)
 	tx.limits = tx.given.orDefaults()
 	tx.meter = meter{share: expense{tx.limits.ShareWork, tx.limits.ShareBytes}}
-	tx.salvage, tx.client, tx.slicing, tx.rangeless, tx.request.endings = nil, 0, false, false, nil
+	tx.salvage, tx.client, tx.rules, tx.rangeless, tx.request.endings = nil, 0, format.Current, false, nil
 	tx.changes, tx.unlisted, tx.sweptBytes = reuse(tx.changes), false, 0
 	tx.reading, tx.counts = false, counts{list: tx.counts.list[:0]}
 }

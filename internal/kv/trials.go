@@ -3,6 +3,7 @@ package kv
 import (
 	"slices"
 
+	"github.com/keelhaul/keelhaul/internal/base/format"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
@@ -24,15 +25,6 @@ const (
 	maxTrialBytes = 16 << 20
 	maxTrialWork  = 2 * protocol.SaveWork
 )
-
-// Entry is a log entry that opens no epoch.
-type Entry struct {
-	Position uint64
-	Batches  []Batch
-	// Queued is as for [Machine.ApplyTentatively]. Opens is set for a ballot's first entry, after which the members may change.
-	Queued, Opens bool
-	Sealed        protocol.SealedIndex
-}
 
 // answers are those of one trial, in the order of its questions.
 type answers struct {
@@ -72,8 +64,8 @@ type undecided struct {
 
 func (s *salvage) undecidedKey() []byte { return s.key(metadata, []byte("undecided")) }
 
-// The flags of an entry that waits.
-const isQueued, isSliced = 1, 2
+// The flags of an entry that waits. Rules after the seventh are in the bits from rulesShift on.
+const isQueued, hasRules7, rulesShift = 1, 2, 2
 
 func (u *undecided) encode() []byte {
 	row := AppendNumbers(nil, u.work)
@@ -82,8 +74,10 @@ func (u *undecided) encode() []byte {
 		if e.Queued {
 			flags |= isQueued
 		}
-		if len(e.Batches) > 0 && !e.Batches[0].Unsliced {
-			flags |= isSliced
+		if e.Rules > format.Rules7 {
+			flags |= int64(e.Rules) << rulesShift
+		} else if e.Rules == format.Rules7 && len(e.Batches) > 0 {
+			flags |= hasRules7
 		}
 		row = AppendNumbers(row, int64(e.Position), flags, int64(len(e.Batches)))
 		for _, batch := range e.Batches {
@@ -103,9 +97,12 @@ func (s *salvage) takeUndecided() (u undecided) {
 	s.store.Delete(s.undecidedKey())
 	for u.work = max(in.Number(), 0); in.More() && len(u.entries) < maxWaiting; {
 		position, flags := in.Number(), in.Number()
-		e := Entry{Position: uint64(position), Queued: flags&isQueued != 0}
+		e := Entry{Position: uint64(position), Rules: format.Rules(flags >> rulesShift), Queued: flags&isQueued != 0}
+		if flags&hasRules7 != 0 {
+			e.Rules = format.Rules7
+		}
 		for batches := min(in.Number(), protocol.MaxBatches); batches > 0; batches-- {
-			e.Batches = append(e.Batches, Batch{int(in.Number()), in.Bytes(), flags&isSliced == 0})
+			e.Batches = append(e.Batches, Batch{int(in.Number()), in.Bytes()})
 		}
 		u.entries = append(u.entries, e)
 	}
@@ -219,6 +216,6 @@ func (t trials) applyLate(e Entry, a *answers) Outcome {
 func (t trials) applyWith(e Entry, keepSeat int, a *answers) Outcome {
 	t.salvage.answerWith(a)
 	defer t.salvage.answerWith(nil)
-	outcome, _ := t.ApplyTentatively(e.Batches, keepSeat, e.Queued) // the reset will restart the timers
+	outcome, _ := t.ApplyTentatively(e, keepSeat) // the reset will restart the timers
 	return outcome
 }

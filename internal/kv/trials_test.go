@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/format"
 	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
@@ -29,7 +30,7 @@ func newTwins(whole, salvaged rig) *twins {
 
 // log gives both an entry whose leader lacks the seals of so many before it. It reports whether the replay has applied that.
 func (w *twins) log(unsealed int, batch Batch) bool {
-	e := Entry{Position: uint64(len(w.sealed) + 1), Batches: []Batch{batch}, Sealed: w.sealed[max(len(w.sealed)-1-unsealed, 0)]}
+	e := Entry{Position: uint64(len(w.sealed) + 1), Rules: format.Current, Batches: []Batch{batch}, Sealed: w.sealed[max(len(w.sealed)-1-unsealed, 0)]}
 	if changes, err := DecodeChanges(w.whole.Apply(e.Batches, 0).Changes); err == nil {
 		w.events = append(w.events, changes.Events...)
 	}

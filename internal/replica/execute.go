@@ -17,21 +17,24 @@ func (m *stateMachine) execute(record *protocol.Record) (outcome kv.Outcome, rep
 		return m.kv.Reset(kv.Reset{
 			Epoch: record.Epoch, Index: reset.Index, Horizon: reset.Horizon,
 			From: record.Position, To: reset.LostThrough, Lossy: reset.Lossy, Kept: reset.Kept,
-			RollCall: reset.RollCall, Ordinary: !reset.Salvaged, Sealed: record.Sealed,
+			RollCall: reset.RollCall, Ordinary: !reset.Salvaged, Sealed: record.Sealed, Rules: record.Rules,
 		}), true
 	}
 	batches := make([]kv.Batch, len(record.Bodies))
 	for i, body := range record.Bodies {
-		batches[i] = kv.Batch{Seat: int(body.Seat), Data: body.Data, Unsliced: !record.Format7}
+		batches[i] = kv.Batch{Seat: int(body.Seat), Data: body.Data}
+	}
+	entry := kv.Entry{
+		Position: record.Position, Rules: record.Rules, Batches: batches,
+		Queued: record.Queued, Opens: record.Opened == record.Position, Sealed: record.Sealed,
 	}
 	var claims [][]byte
 	run := func() {
 		if m.chainRoot(); m.store.Incomplete() {
-			entry := kv.Entry{Position: record.Position, Batches: batches, Queued: record.Queued, Opens: record.Opened == record.Position, Sealed: record.Sealed}
 			outcome = m.kv.Replay(entry, int(m.config.Seat))
 			return
 		}
-		outcome, claims = m.kv.ApplyTentatively(batches, int(m.config.Seat), record.Queued)
+		outcome, claims = m.kv.ApplyTentatively(entry, int(m.config.Seat))
 	}
 	if repeatable = true; m.exporting || m.config.Signer().Members().Size() > 1 {
 		run()

@@ -9,6 +9,7 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/base/format"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
@@ -144,7 +145,7 @@ func (h History) Replay(config *Config) (*Replayed, error) {
 		// A reset is what turns a state with gaps into a consistent one. It takes an index of its own,
 		// and gives that to every key whose revision is higher.
 		highest := m.kv.HighestRevision()
-		m.kv.Reset(kv.Reset{Epoch: h.Epoch, Index: highest + 1, Horizon: math.MaxInt64})
+		m.kv.Reset(kv.Reset{Epoch: h.Epoch, Index: highest + 1, Horizon: math.MaxInt64, Rules: format.Current})
 		response, err := r.Ask(&pb.Request{Op: &pb.Request_Epochs{Epochs: &pb.EpochsRequest{After: h.Epoch - 1}}})
 		if epochs := response.GetEpochs().GetEpochs(); err == nil && len(epochs) > 0 {
 			r.Lost, r.Index, r.AtLeast = epochs[0], max(epochs[0].PreviousIndex, highest), epochs[0].PreviousIndex == 0

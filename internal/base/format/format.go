@@ -8,13 +8,13 @@ package format
 const (
 	// Disk covers the mark, the log, the checkpoints and the state in them. Every
 	// frame of the mark and the log bears it.
-	Disk = 7
+	Disk = 8
 	// OldestDisk is the earliest format that opens in place. Nothing is converted: its frames, entries
 	// and signatures stay valid, and give way to new ones as the log is trimmed.
 	OldestDisk = 2
 	// Wire covers the messages between replicas, and also what applying an entry
 	// does, since replicas that differ in that cannot agree. Each link begins with it.
-	Wire = 7
+	Wire = 8
 )
 
 // Opens reports whether this program can use files of a disk format.

@@ -12,6 +12,7 @@ import (
 	"unsafe"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/base/format"
 	"github.com/keelhaul/keelhaul/internal/base/timeline"
 )
 
@@ -54,11 +55,11 @@ func leaves(v reflect.Value, path string, visit func(path string, leaf reflect.V
 // filled gives every field a random value, of any width.
 func filled[T any](value T, seed uint64) T {
 	random := rand.New(rand.NewPCG(seed, 0))
-	leaves(reflect.ValueOf(value), "", func(_ string, leaf reflect.Value) {
+	leaves(reflect.ValueOf(value), "", func(path string, leaf reflect.Value) {
 		if leaf.Kind() == reflect.Bool {
 			leaf.SetBool(random.IntN(2) == 0)
-		} else {
-			leaf.SetUint(random.Uint64() >> random.IntN(64))
+		} else if leaf.SetUint(random.Uint64() >> random.IntN(64)); leaf.IsZero() && path == ".Status.Landmark.Seal.AppliedState.Point.Position" {
+			leaf.SetUint(1) // zero says that there is no landmark
 		}
 	})
 	return value
@@ -287,3 +288,16 @@ func FuzzDecodeMessage(f *testing.F) { fuzzDecoder(f, DecodeMessage, encodable()
 func FuzzDecodeRecord(f *testing.F)  { fuzzStored(f, new(Record)) }
 func FuzzDecodeMark(f *testing.F)    { fuzzStored(f, new(Mark)) }
 func FuzzDecodeSeal(f *testing.F)    { fuzzStored(f, new(Seal)) }
+
+func TestAnEntryKeepsItsRulesAndIsUnsoundIfTheyAreUnknown(t *testing.T) {
+	signer := NewSigner(testSecret, 9, 0)
+	for rules := range format.Current + 2 {
+		e, got := FirstMark(testSecret, 9, 0).Head, Entry{Rules: format.Current}
+		e.Rules = rules
+		signer.SignEntry(&e)
+		known := rules == 0 || rules >= 7 && rules <= format.Current
+		if err := Decode(Encode(nil, &e), &got); err != nil || got.Rules != rules || got.Sound(signer) != known {
+			t.Errorf("rules %d are read as %d, and are sound: %t; %v", rules, got.Rules, got.Sound(signer), err)
+		}
+	}
+}

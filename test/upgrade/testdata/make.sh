@@ -1,5 +1,5 @@
 #!/bin/sh
-# Makes the archives of a format with its last program: make.sh 6 00e228b. Those of formats 2 to 5 are ad3443f, 776f9d9, 5f26434 and 3aab954.
+# Makes the archives of a format with its last program: make.sh 7 b4ced4d7. Those of formats 2 to 6 are ad3443f, 776f9d9, 5f26434, 3aab954 and 00e228b.
 # It needs root, to fill a replica's disk.
 set -eu
 cd "$(dirname "$0")/.."

@@ -14,7 +14,7 @@ var update = flag.Bool("update", false, "write the golden files anew")
 
 // Advice ends the message of a test that finds a format changed.
 const Advice = `
-Files of released versions never change. If the change is meant, raise the format's version; then, or if this version was never released:
+A file that is on the main branch never changes. If the change is meant, raise the format's version, and then run:
     go test ./internal/{consensus/protocol,kv,kv/backup,replica,storage/checkpoint} -run Golden -update`
 
 // File returns a golden file, which with -update it first makes.
