@@ -3,6 +3,7 @@ package kv
 import (
 	"slices"
 
+	"github.com/keelhaul/keelhaul/internal/base/format"
 	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
@@ -24,7 +25,16 @@ func changeSize(key, before, value []byte) int64 {
 }
 
 // roomForChanges returns how much more the current request may change, by changeSize.
+//
+// A slice of an ending always has room for its first key, or a large one could hold up all the others.
 func (tx *transaction) roomForChanges() int64 {
+	if r := &tx.request; r.ending != nil && r.changeBytes == 0 && tx.rules >= format.Rules8 {
+		return max(tx.roomByLimits(), changeOverhead+largestRecord)
+	}
+	return tx.roomByLimits()
+}
+
+func (tx *transaction) roomByLimits() int64 {
 	if tx.inDebt {
 		return allowanceBytes - tx.request.changeBytes
 	}

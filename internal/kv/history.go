@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/format"
 	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
@@ -84,6 +85,9 @@ func (k *historyKeeper) savePage() {
 	k.page.items = k.page.items[:0]
 }
 
+// revisionOfPage returns that of a page's last item.
+func revisionOfPage(key []byte) int64 { return lastNumber(key[:max(len(key)-8, 0)]) }
+
 func pageCost(items []byte) int64 { return int64(KeyOverhead + len(items)) }
 
 // eachItem visits a page's items until visit returns false, and reports whether it visited them
@@ -152,7 +156,7 @@ func (k *historyKeeper) trim() (deletions []historyItem) {
 	k.overtaken.onEntry()
 	var last []byte
 	k.scan(pages.all(), func(key, items []byte) bool {
-		revision := lastNumber(key[:max(len(key)-8, 0)])
+		revision := revisionOfPage(key)
 		excess := (k.meta.historyBytes > k.settings().HistoryBytes || k.crowded()) && revision < k.meta.index
 		if budget < 0 || int64(len(deletions))*tombstoneWork > k.limits.ShareWork || revision >= k.meta.compacted && !excess {
 			return false
@@ -178,11 +182,31 @@ func (k *historyKeeper) trim() (deletions []historyItem) {
 // tombstoneWork is about what it costs to delete one tombstone.
 const tombstoneWork = 32
 
-// isOverdue reports that history is further over its limit than one revision can
-// take it. Small deletions are slower to drop than large values are to add, so until
-// trimming catches up, all requests are rationed.
+// isOverdue reports that history is further over its limit than one entry can take it, and that trim has something to drop.
+// Small deletions are slower to drop than large values are to add, so until trimming catches up, all requests are rationed.
+//
+// The latest revision stays, and a lease's ending may be of any size. To ration for that alone would stop its slices for good.
+// A salvage cannot tell what has been trimmed, so it takes the worse case.
 func (k *historyKeeper) isOverdue() bool {
-	return k.meta.historyBytes+k.unknownBytes-k.limits.ceiling().bytes > k.settings().HistoryBytes
+	overdue := k.meta.historyBytes+k.unknownBytes-k.limits.ceiling().bytes > k.settings().HistoryBytes
+	if !overdue || k.rules < format.Rules8 || k.salvage != nil {
+		return overdue
+	}
+	overdue = false
+	k.scan(pages.all(), func(key, _ []byte) bool {
+		overdue = revisionOfPage(key) < k.meta.index
+		return false
+	})
+	return overdue
+}
+
+// voteToTrim returns a vote that matches no lease and no slice, while history is overdue.
+// Only entries trim, and a quiet group would have none but the writes that it refuses.
+func (k *historyKeeper) voteToTrim() []*pb.ExpiryVote {
+	if k.salvage != nil || !k.isOverdue() {
+		return nil
+	}
+	return []*pb.ExpiryVote{{Id: RestoreLease}}
 }
 
 func (k *historyKeeper) hash(revision int64) *pb.HashResponse {

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"slices"
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
@@ -13,6 +14,7 @@ type leaseWatch struct {
 	spells  *spellKeeper
 	cohorts *cohortKeeper
 	graces  *graceKeeper
+	history *historyKeeper
 	endings *endingKeeper
 	audit   *auditor
 	leases  *leaseKeeper
@@ -39,7 +41,7 @@ func (w *leaseWatch) count(counted time.Duration) (data []byte) {
 	sweeps := max(sweepsPerTick, int(min(max(w.meta.leases, 0), w.limits.Leases)/sweepTicks))
 	w.sweepLeases(sweeps, list)
 	w.auditTimers(sweeps / sweepsPerAudit)
-	votes := append(w.dueVotes(), w.endings.voteToSweep()...)
+	votes := slices.Concat(w.dueVotes(), w.endings.voteToSweep(), w.history.voteToTrim())
 	if len(votes) == 0 {
 		return nil
 	}
