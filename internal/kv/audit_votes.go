@@ -27,11 +27,11 @@ func (a *auditor) votes() (bySeat []int64, agreed int64) {
 	bySeat = make([]int64, protocol.MaxSeats)
 	copy(bySeat, a.trails().Votes)
 	var cast []int64
-	for seat := range a.limits.Members.Seats().Each() {
+	for seat := range a.members().Seats().Each() {
 		cast = append(cast, bySeat[seat])
 	}
 	slices.Sort(cast)
-	if spare := len(cast) - a.limits.Members.Majority(); spare >= 0 {
+	if spare := len(cast) - a.members().Majority(); spare >= 0 {
 		agreed = cast[spare]
 	}
 	return bySeat, agreed
@@ -40,7 +40,7 @@ func (a *auditor) votes() (bySeat []int64, agreed int64) {
 // appendVote adds a seat's vote to a batch's data, if one is needed. It is a label with no request.
 func (a *auditor) appendVote(data []byte, seat int) []byte {
 	label := a.now()
-	if label == nil || !a.limits.isMember(seat) {
+	if label == nil || !a.isMember(seat) {
 		return data
 	}
 	votes, agreed := a.votes()
@@ -60,7 +60,7 @@ func (a *auditor) appendVote(data []byte, seat int) []byte {
 }
 
 func (a *auditor) countVote(seat int) {
-	if a.label == nil || !a.limits.isMember(seat) || len(a.trails().Trails) == 0 {
+	if a.label == nil || !a.isMember(seat) || len(a.trails().Trails) == 0 {
 		return
 	}
 	a.loaded.Votes, _ = a.votes()

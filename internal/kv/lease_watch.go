@@ -37,7 +37,7 @@ func (w *leaseWatch) count(counted time.Duration) (data []byte) {
 	t := w.host.Timers
 	t.advance(counted)
 	list := w.cohorts.list()
-	t.timeCohorts(list, w.meta.epoch, w.limits.Members, counted)
+	t.timeCohorts(list, w.meta.epoch, w.members(), counted)
 	sweeps := max(sweepsPerTick, int(min(max(w.meta.leases, 0), w.limits.Leases)/sweepTicks))
 	w.sweepLeases(sweeps, list)
 	w.auditTimers(sweeps / sweepsPerAudit)

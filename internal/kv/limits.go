@@ -12,7 +12,7 @@ import (
 // they are part of the program, and never configured: see Settings. A zero field
 // has its default.
 type Limits struct {
-	// Members is the group as it was founded, of which a majority ends a lease: see members.go. Default one seat.
+	// Members is the group as it was founded. Only [transaction.members] reads it. Default one seat.
 	Members protocol.Membership
 	// Succeeds is the id of the group for which this is a reserve, or zero: see reserve.go.
 	Succeeds uint64
@@ -64,9 +64,4 @@ func (l Limits) orDefaults() Limits {
 		readBytes:     cmp.Or(l.ShareBytes, 24<<20),
 		chunks:        cmp.Or(l.chunks, merkle.MaxChunks/16*15),
 	}
-}
-
-// isMember reports whether a batch's origin has a say in the group's votes.
-func (l *Limits) isMember(seat int) bool {
-	return seat >= 0 && seat < protocol.MaxSeats && l.Members.Seats().Has(protocol.Seat(seat))
 }

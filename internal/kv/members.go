@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -9,15 +10,25 @@ import (
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
 
+// members returns those whose votes count. The meta has them once they are no longer the founders.
+func (tx *transaction) members() protocol.Membership {
+	return cmp.Or(tx.meta.members, tx.limits.Members)
+}
+
+// isMember reports whether a batch's origin has a say in the group's votes.
+func (tx *transaction) isMember(seat int) bool {
+	return seat >= 0 && seat < protocol.MaxSeats && tx.members().Seats().Has(protocol.Seat(seat))
+}
+
 // Follow comes after the first entry of a ballot, and makes the votes in later entries count by that ballot's manifest.
 // What a seat's last holder has timed stays true, so its votes and claims may pass to the next.
 func (m *Machine) Follow(members protocol.Membership) {
 	members = protocol.NewMembership(members.Manifest(), members.Seats(), 0)
-	if m.begin(); members == m.tx.limits.Members {
+	if m.begin(); members == m.tx.members() {
 		return
 	}
 	list := m.cohorts.list()
-	if m.tx.limits.Members, m.tx.meta.members = members, members; len(list) > 0 {
+	if m.tx.meta.members = members; len(list) > 0 {
 		m.cohorts.save(list)
 	}
 	m.tx.saveMeta()
@@ -49,5 +60,5 @@ func (k *groupKeeper) swapProposal(r *pb.NextManifestRequest) *pb.NextManifestRe
 		k.store.Put(k.key(nextManifest, nil), row)
 	}
 	k.reserve(len(row))
-	return &pb.NextManifestResponse{Version: slices.Clone(version[:]), Proposal: k.keep(row), InForce: uint32(k.limits.Members.Manifest())}
+	return &pb.NextManifestResponse{Version: slices.Clone(version[:]), Proposal: k.keep(row), InForce: uint32(k.members().Manifest())}
 }

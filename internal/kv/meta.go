@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"cmp"
 	"encoding/binary"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
@@ -107,7 +106,6 @@ func (tx *transaction) loadMeta() (found bool) {
 	}
 	if extra := len(row) - size; extra == 4 || extra == 16+4 {
 		row, tx.meta.members = row[:len(row)-4], decodeMembers(row[len(row)-4:])
-		tx.limits.Members = cmp.Or(tx.meta.members, tx.limits.Members)
 	}
 	if len(row) == size+16 {
 		tx.meta.rollCalls = rollCalls{int64(binary.BigEndian.Uint64(row[size:])), int64(binary.BigEndian.Uint64(row[size+8:]))}

@@ -140,7 +140,7 @@ func (p *reaper) sweep(id int64, key []byte) (swept bool) {
 // countVotes ends each lease whose latest renewal a majority has now timed out,
 // in a revision of its own.
 func (p *reaper) countVotes(r *pb.ExpiryVotes, seat int) {
-	if r.Epoch != uint64(p.meta.epoch) || !p.limits.isMember(seat) {
+	if r.Epoch != uint64(p.meta.epoch) || !p.isMember(seat) {
 		return
 	}
 	for _, vote := range r.Votes {
@@ -156,7 +156,7 @@ func (p *reaper) countVotes(r *pb.ExpiryVotes, seat int) {
 			l.votes, l.epoch, l.votedAt = 0, p.meta.epoch, p.meta.clock
 		}
 		l.votes |= 1 << seat
-		if !p.limits.Members.IsMajority(protocol.Seats(l.votes)) || !p.expire(vote.Id, l) {
+		if !p.members().IsMajority(protocol.Seats(l.votes)) || !p.expire(vote.Id, l) {
 			p.leases.save(vote.Id, l)
 		}
 	}

@@ -44,8 +44,8 @@ func (k *groupKeeper) propose(seat int, own Settings) (data []byte, group Settin
 	// In a new group the others wait to hear whether this seat is content, or only slow.
 	asked := !found && k.meta.isNew() && k.voters(nil) != 0
 	// The votes on record become a majority if enough others leave the group.
-	asked = asked || found && k.limits.Members.IsMajority(k.voters(recorded))
-	if proposal := own.encode(); (asked || !bytes.Equal(recorded, proposal)) && k.limits.isMember(seat) {
+	asked = asked || found && k.members().IsMajority(k.voters(recorded))
+	if proposal := own.encode(); (asked || !bytes.Equal(recorded, proposal)) && k.isMember(seat) {
 		if k.meta.isNew() && k.meta.index > 1 {
 			proposal = AppendNumbers(proposal, 1)
 		}
@@ -62,7 +62,7 @@ func (t *meta) isNew() bool {
 
 // voters returns the seats that have this vote on record, or with nil any vote.
 func (k *groupKeeper) voters(vote []byte) (voters protocol.Seats) {
-	for seat := range k.limits.Members.Seats().Each() {
+	for seat := range k.members().Seats().Each() {
 		if recorded, found := k.store.Get(k.key(proposals, nil, int64(seat))); found && (vote == nil || bytes.Equal(recorded, vote)) {
 			voters = voters.With(seat)
 		}
@@ -74,7 +74,7 @@ func (k *groupKeeper) voters(vote []byte) (voters protocol.Seats) {
 func (k *groupKeeper) countProposal(encoded []byte, seat int) {
 	in := Reader{Rest: encoded}
 	proposal := Settings{in.Number(), in.Number()}
-	if proposal.QuotaBytes <= 0 || proposal.HistoryBytes <= 0 || !k.limits.isMember(seat) {
+	if proposal.QuotaBytes <= 0 || proposal.HistoryBytes <= 0 || !k.isMember(seat) {
 		return
 	}
 	// After a roll call, a new group's vote has a third number. Logs of format 4 have none, and must replay as they did.
@@ -84,7 +84,7 @@ func (k *groupKeeper) countProposal(encoded []byte, seat int) {
 	}
 	encoded = proposal.encode()
 	k.store.Put(k.key(proposals, nil, int64(seat)), encoded)
-	if k.limits.Members.IsMajority(k.voters(encoded)) {
+	if k.members().IsMajority(k.voters(encoded)) {
 		k.meta.settings = proposal
 		k.clearProposals()
 	}

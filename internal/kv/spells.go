@@ -55,7 +55,7 @@ func (k *spellKeeper) count(report spell, seat int) {
 	}
 	s.stood, s.votes = max(s.stood, report.stood), s.votes&^(1<<seat)|report.votes&1<<seat
 	switch {
-	case !k.limits.Members.IsMajority(protocol.Seats(s.votes)):
+	case !k.members().IsMajority(protocol.Seats(s.votes)):
 	case s.opened == 0:
 		s = spell{opened: k.meta.nextSerial()}
 	default:
