@@ -80,7 +80,7 @@ func (w *leaseWatch) claim() (data []byte) {
 		t.counted = 0
 		return nil
 	}
-	claim := AppendNumbers(t.standstill.appendReport(nil, w.spells.current(), t.census.found), w.meta.epoch)
+	claim := AppendNumbers(t.standstill.appendReport(nil, w.spells.current(), w.missing()), w.meta.epoch)
 	for _, watch := range t.stopwatches {
 		claim = AppendNumbers(claim, watch.last, watch.age.Milliseconds())
 	}

@@ -25,11 +25,20 @@ func (w *leaseWatch) tick(elapsed time.Duration) (data []byte) {
 	t.ticked += elapsed
 	served := t.timeToCount(elapsed)
 	t.census.take(t, served, w.meta.epoch)
-	withheld := t.standstill.withhold(served, w.spells.current(), t.census.found, &w.meta)
+	withheld := t.standstill.withhold(served, w.spells.current(), w.missing(), &w.meta)
 	if t.sinceRevote = min(max(t.sinceRevote, 0), revoteAfter) + withheld; t.sinceRevote >= revoteAfter {
 		t.revote()
 	}
 	return w.count(t.slow(served - withheld))
+}
+
+// missing returns the holders for whom time may stand still. A closed state waits for none: it refuses their renewals
+// itself, it opens only once the restore's lease has run out, and that reset gives each lease its whole TTL.
+func (w *leaseWatch) missing() absences {
+	if w.meta.restoring != 0 {
+		return absences{}
+	}
+	return w.host.Timers.census.found
 }
 
 // count lets time pass for the leases, and returns the data of a batch that votes to end those that have run out.

@@ -318,3 +318,18 @@ func TestLostVotesAreRepeatedWhileTimeStandsStill(t *testing.T) {
 	}
 	f.losesAfter(revoteAfter+tick, 0)
 }
+
+func TestNoTimeStandsStillForARestoreThatWasCutShort(t *testing.T) {
+	for _, awayBefore := range []time.Duration{0, 20 * time.Second} { // in which a spell has opened
+		f := newFleet(t, 400, 400)
+		f.lose(1, awayBefore)
+		f.run(awayBefore)
+		f.apply(batchOf(begin(1, &pb.Summary{Epoch: 1, Index: 1})))
+		if f.run((restoreTTL - 1) * time.Second); f.group[0].restore.ended() {
+			t.Fatal("the restore has ended early")
+		}
+		if f.losesAfter(2*time.Second, 0); !f.group[0].restore.ended() {
+			t.Error("the state is still closed")
+		}
+	}
+}
