@@ -396,3 +396,16 @@ func TestASalvageAmongEndingsKeepsATrueState(t *testing.T) {
 		t.Errorf("only %d entries were replayed beside an ending", passed)
 	}
 }
+
+func TestASalvageThatHasLostTheTotalsAndAnEndingNamesAllKeys(t *testing.T) {
+	r := withLargeRange(t, Limits{})
+	r.must(deleteLarge, put("later", "v"))
+	r = r.reloadWithout(func(chunk []byte) bool {
+		return bytes.Contains(chunk, []byte("ending")) || bytes.Contains(chunk, r.tx.meta.results[:])
+	})
+	r.Reset(Reset{Epoch: 2, Index: 5000, Horizon: horizon, Lossy: true, Rules: format.Current})
+	back, lost := r.must(countLarge).GetRange().Count, r.lastEpoch().LostKeys
+	if back == 0 || !slices.ContainsFunc(lost, func(k *pb.KeyRange) bool { return len(k.Start)+len(k.End) == 0 }) {
+		t.Errorf("%d deleted keys are back, and the epoch names %v", back, lost)
+	}
+}
