@@ -106,7 +106,7 @@ func (k *accountKeeper) requireRoom(dataBytes, leases int64) {
 		held = k.of(k.client)
 		held.dataBytes, held.leases = held.dataBytes+dataBytes, held.leases+leases
 	}
-	freeBytes, freeLeases := k.settings().QuotaBytes-k.meta.dataBytes-dataBytes, k.limits.Leases-k.meta.leases-leases
+	freeBytes, freeLeases := k.settings().QuotaBytes-k.dataBytesAfter()-dataBytes, k.limits.Leases-k.meta.leases-leases
 	if held.dataBytes > freeBytes || leases > 0 && held.leases > freeLeases || k.crowded() {
 		if k.slicing() && k.meta.sweeping { // unswept keys still count, and there may soon be room
 			k.fail(pb.Error_ERROR_BUSY)

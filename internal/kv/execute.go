@@ -165,7 +165,7 @@ func (m *Machine) execute(r *pb.Request) *pb.Response {
 // conclude commits a request that has run, or rolls it back.
 func (m *Machine) conclude(r *pb.Request, response *pb.Response, produced *production) *pb.Response {
 	tx := m.tx
-	if tx.meta.dataBytes > tx.request.dataBytesBefore && !m.Restoring() { // a full group has room for a restore's lease
+	if tx.dataBytesAfter() > tx.request.dataBytesBefore && !m.Restoring() { // a full group has room for a restore's lease
 		m.accounts.requireRoom(0, 0)
 	}
 	m.sessions.requireMemorable(r, response)

@@ -409,3 +409,13 @@ func TestASalvageThatHasLostTheTotalsAndAnEndingNamesAllKeys(t *testing.T) {
 		t.Errorf("%d deleted keys are back, and the epoch names %v", back, lost)
 	}
 }
+
+func TestAtAFullQuotaAllThatADeletionInSlicesFreesCounts(t *testing.T) {
+	r := withLargeRange(t, Limits{})
+	r.tx.given.QuotaBytes = r.totals().DataBytes
+	r.expect(txn(put("summary", strings.Repeat("v", int(r.totals().DataBytes))), deleteLarge), "NO_SPACE")
+	r.expect(txn(put("summary", strings.Repeat("v", 20_000)), deleteLarge), "true (ok) (deleted 1000)")
+	if r.totals().Keys < 900 {
+		t.Error("the deletion was not in slices")
+	}
+}

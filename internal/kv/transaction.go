@@ -70,6 +70,8 @@ type request struct {
 	// endings is nil until the request needs them. ending is nil unless its deletions are a slice of one.
 	endings []ending
 	ending  *ending
+	// unsweptBytes is what the later slices of its own deletion will free.
+	unsweptBytes int64
 	// metUnswept says that it has spent work on a key that it may not see.
 	metUnswept bool
 	// sweptKeys and maxSlice are for slices.go, and so is continues, which says that another operation follows the current one.
@@ -149,6 +151,9 @@ func (tx *transaction) revision() int64 {
 	}
 	return tx.meta.index
 }
+
+// dataBytesAfter returns what counts against the quota once the request has had its whole effect.
+func (tx *transaction) dataBytesAfter() int64 { return tx.meta.dataBytes - tx.request.unsweptBytes }
 
 // firstMoment returns that of the current request's first change.
 func (tx *transaction) firstMoment() Moment {

@@ -4,6 +4,7 @@ import (
 	"strconv"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/format"
 	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
@@ -123,9 +124,9 @@ func (o *operations) deleteRange(r *pb.DeleteRangeRequest) *pb.DeleteRangeRespon
 func (o *operations) deleteKeys(r *pb.DeleteRangeRequest) *pb.DeleteRangeResponse {
 	response := new(pb.DeleteRangeResponse)
 	// A first pass refuses what is too large while there is nothing to roll back.
-	size, longestKey := int64(0), len(r.RangeEnd)
+	size, after, longestKey := int64(0), o.meta.dataBytes, len(r.RangeEnd)
 	o.keys.eachCurrent(r.Key, r.RangeEnd, func(key []byte, found Record) bool {
-		response.Deleted, longestKey = response.Deleted+1, max(longestKey, len(key))
+		response.Deleted, after, longestKey = response.Deleted+1, after-found.Size(key), max(longestKey, len(key))
 		if size += changeSize(key, found.Encoded, nil); size > o.roomForChanges() {
 			o.fail(pb.Error_ERROR_TOO_MUCH_WORK)
 		} else if r.PrevKv {
@@ -137,7 +138,9 @@ func (o *operations) deleteKeys(r *pb.DeleteRangeRequest) *pb.DeleteRangeRespons
 		return response
 	}
 	if o.keys.mayEndRange(response.Deleted, size, longestKey) {
-		o.keys.endRange(r.Key, r.RangeEnd)
+		if o.keys.endRange(r.Key, r.RangeEnd); o.rules >= format.Rules8 {
+			o.request.unsweptBytes = o.meta.dataBytes - after
+		}
 		return response
 	}
 	o.expectChanges(size)
