@@ -64,7 +64,7 @@ func TestALargeLeaseEndsInOneRevision(t *testing.T) {
 func TestTheTrailNamesWhoeverBeganAnEnding(t *testing.T) {
 	revoke := &pb.LeaseRevokeRequest{Id: 1}
 	byAnn := func(r rig) { r.by("ann", 20, revoke) }
-	byBob := func(r rig) { r.by("bob", 30, revoke) }
+	byBob := func(r rig) { r.by("bob", 30, &pb.LeaseRevokeRequest{Id: 1, Again: true}) }
 	expire := func(r rig) {
 		l, _ := r.leases.find(1)
 		votes := &pb.ExpiryVotes{Epoch: 1, Votes: []*pb.ExpiryVote{{Id: 1, Renewal: uint64(l.renewal)}}}
@@ -354,4 +354,11 @@ func (r rig) revokeBeforeAClaim() error {
 		return fmt.Errorf("ann revoked the lease, and the trail says %v", records[0])
 	}
 	return nil
+}
+
+func TestASecondRevocationOfALeaseThatIsEndingFindsNone(t *testing.T) {
+	r := withLargeLease(t)
+	r.expect(&pb.LeaseRevokeRequest{Id: 1}, "LEASE_ENDING")
+	r.expect(&pb.LeaseRevokeRequest{Id: 1}, "LEASE_NOT_FOUND")
+	r.expect(&pb.LeaseRevokeRequest{Id: 1, Again: true}, "LEASE_ENDING")
 }

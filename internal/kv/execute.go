@@ -114,8 +114,7 @@ func (m *Machine) execute(r *pb.Request) *pb.Response {
 	case *pb.Request_LeaseGrant:
 		response.Result = &pb.Response_LeaseGrant{LeaseGrant: m.leases.grant(op.LeaseGrant)}
 	case *pb.Request_LeaseRevoke:
-		tx.request.deletion = pb.AuditKind_AUDIT_KIND_REVOKE
-		if op.LeaseRevoke.Again && !m.leases.isEnding(op.LeaseRevoke.Id) || m.reaper.revoke(op.LeaseRevoke.Id) {
+		if m.reaper.revokeAsked(op.LeaseRevoke) {
 			response.Result = &pb.Response_LeaseRevoke{LeaseRevoke: new(pb.LeaseRevokeResponse)}
 		} else {
 			response.Error = pb.Error_ERROR_LEASE_ENDING

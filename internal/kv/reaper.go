@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/format"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
@@ -24,6 +25,19 @@ type reaper struct {
 }
 
 func (p *reaper) begin() { p.expiryWork, p.lateWork = 0, 0 }
+
+// revokeAsked is revoke for a client. Only the one that has ended a lease asks again, and to any other it is gone.
+func (p *reaper) revokeAsked(r *pb.LeaseRevokeRequest) (finished bool) {
+	p.request.deletion = pb.AuditKind_AUDIT_KIND_REVOKE
+	if r.Again {
+		return !p.leases.isEnding(r.Id) || p.revoke(r.Id)
+	}
+	if p.rules >= format.Rules8 && p.endings.of(r.Id) != nil {
+		p.fail(pb.Error_ERROR_LEASE_NOT_FOUND)
+		return false
+	}
+	return p.revoke(r.Id)
+}
 
 // revoke ends a lease, and reports whether all of its keys are gone.
 //
