@@ -6,5 +6,5 @@
 // Its keys protect nothing.
 //
 // If the test fails, mend the program. The archives stand for users' disks, so they never change.
-// testdata/make.sh made them, with make_linux_test.go.
+// testdata/make.sh made them, with make_linux_test.go and midway_linux_test.go.
 package upgrade

@@ -78,7 +78,7 @@ func TestMakeArchives(t *testing.T) {
 		m.askEverything()
 		time.Sleep(time.Second) // for the last seal to reach the marks
 		m.kill()
-		m.pack()
+		m.pack(archive(*earlierFormat, size))
 	}
 }
 
@@ -222,9 +222,9 @@ func (m *maker) askEverything() {
 	m.Epochs = must(proto.Marshal(m.ask("client", "epochs{}")))
 }
 
-func (m *maker) pack() {
+func (m *maker) pack(path string) {
 	must(0, os.WriteFile(m.path(recordFile), must(json.Marshal(m.record)), 0o644))
-	file := must(os.Create(archive(*earlierFormat, m.size)))
+	file := must(os.Create(path))
 	compressed := must(zstd.NewWriter(file, zstd.WithEncoderLevel(zstd.SpeedBestCompression), zstd.WithWindowSize(64<<20)))
 	files := tar.NewWriter(compressed)
 	must(0, errors.Join(files.AddFS(os.DirFS(m.dir)), files.Close(), compressed.Close(), file.Close()))

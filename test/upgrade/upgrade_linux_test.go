@@ -77,8 +77,12 @@ func openEachAlone(t *testing.T, version int) {
 
 // unpack returns a stored group, as on machines that have not booted since the earlier program was killed.
 func unpack(t *testing.T, version, size int) (*group, *record) {
+	return unpackFile(t, archive(version, size), size)
+}
+
+func unpackFile(t *testing.T, path string, size int) (*group, *record) {
 	g, before := newGroup(t, *current, size), new(record)
-	file := must(os.Open(archive(version, size)))
+	file := must(os.Open(path))
 	defer file.Close()
 	decompressed := must(zstd.NewReader(file))
 	defer decompressed.Close()
