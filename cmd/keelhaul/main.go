@@ -56,11 +56,11 @@ func versionCommand() *cobra.Command {
 		Short: "Print the version, and those of the formats",
 		Args:  cobra.NoArgs,
 		Run: func(command *cobra.Command, _ []string) {
-			layout := "keelhaul %s, disk format %d, wire format %d\n"
+			layout := "keelhaul %s, disk format %d, wire format %d, fingerprint %s\n"
 			if asJSON {
-				layout = `{"version":%q,"disk_format":%d,"wire_format":%d}` + "\n"
+				layout = `{"version":%q,"disk_format":%d,"wire_format":%d,"fingerprint":%q}` + "\n"
 			}
-			fmt.Fprintf(command.OutOrStdout(), layout, version.String(), format.Disk, format.Wire)
+			fmt.Fprintf(command.OutOrStdout(), layout, version.String(), format.Disk, format.Wire, format.Fingerprint)
 		},
 	}
 	command.Flags().BoolVar(&asJSON, "json", false, "print JSON")

@@ -89,7 +89,7 @@ type view struct {
 	RepairBytes                         uint64   `json:"repair_bytes"`
 	DiskTrouble                         string   `json:"disk_trouble"`
 	DamagedFiles                        []string `json:"damaged_files"`
-	Group, Region, Version              string
+	Group, Region, Version, Fingerprint string
 	Succession                          uint8
 	DiskFormat                          int `json:"disk_format"`
 	WireFormat                          int `json:"wire_format"`
@@ -207,7 +207,7 @@ func showTable(out io.Writer, views []view) error {
 
 // showPrograms names each replica's program and formats, unless they are all the same.
 func showPrograms(out io.Writer, views []view) {
-	running, wires := map[string][]string{}, map[int]bool{}
+	running, wires := map[string][]string{}, map[string]bool{}
 	for _, v := range views {
 		if v.err != nil {
 			continue
@@ -215,9 +215,11 @@ func showPrograms(out io.Writer, views []view) {
 		formats := fmt.Sprintf("disk format %d, wire format %d", v.DiskFormat, v.WireFormat)
 		if v.WireFormat == 0 {
 			formats = "an earlier program, whose formats `keelhaul version` names on its machine"
+		} else if v.Fingerprint != "" {
+			formats += ", fingerprint " + v.Fingerprint
 		}
 		program := fmt.Sprintf("keelhaul %s, %s", v.Version, formats)
-		running[program], wires[v.WireFormat] = append(running[program], v.Name), true
+		running[program], wires[fmt.Sprint(v.WireFormat, v.Fingerprint)] = append(running[program], v.Name), true
 	}
 	if len(running) < 2 {
 		return
@@ -226,7 +228,7 @@ func showPrograms(out io.Writer, views []view) {
 		fmt.Fprintf(out, "%s: %s\n", strings.Join(running[program], " "), program)
 	}
 	if len(wires) > 1 {
-		fmt.Fprintln(out, "Replicas of different wire formats do not hear each other, so only a side with a majority serves. See Upgrade in docs/OPERATIONS.md.")
+		fmt.Fprintln(out, "Replicas of different wire formats or fingerprints do not hear each other, so only a side with a majority serves. See Upgrade in docs/OPERATIONS.md.")
 	}
 }
 

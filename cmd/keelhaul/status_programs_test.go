@@ -21,3 +21,11 @@ func TestStatusNamesTheFormatsWhileTheyDiffer(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusSaysThatReplicasOfTwoFingerprintsDoNotConnect(t *testing.T) {
+	var out strings.Builder
+	showPrograms(&out, []view{{Name: "r1", WireFormat: 8, Fingerprint: "0a"}, {Name: "r2", WireFormat: 8, Fingerprint: "0b"}})
+	if text := out.String(); !strings.Contains(text, "wire format 8, fingerprint 0b\n") || !strings.Contains(text, "do not hear each other") {
+		t.Fatal(text)
+	}
+}

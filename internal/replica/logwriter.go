@@ -7,6 +7,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/base/corrupt"
+	"github.com/keelhaul/keelhaul/internal/base/format"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/storage/wal"
 )
@@ -263,6 +264,16 @@ func (s *logWriter) close() {
 
 func decodeRecord(name checksum.Hash, data []byte) (record protocol.Record, ok bool) {
 	return record, protocol.Decode(data, &record) == nil && record.Hash == name && record.Intact()
+}
+
+// RulesOnDisk returns the rules of the last entry that a replica has acknowledged, or zero if its mark does not show them. It changes nothing.
+func RulesOnDisk(config *Config) format.Rules {
+	config.complete()
+	mark := decodeMark(wal.PeekMark(config.Marks, config.MarkName, config.Binding, config.WAL))
+	if !config.Signer().Owns(&mark) || !config.Signer().Authenticates(&mark.Head) {
+		return 0
+	}
+	return mark.Head.Rules
 }
 
 func decodeMark(data []byte) (mark protocol.Mark) {

@@ -70,3 +70,13 @@ func cutPowerAtEachStep(t *testing.T, version int) {
 	}
 	t.Log(cuts, "cuts")
 }
+
+func TestAMarkShowsTheRulesOfItsLog(t *testing.T) {
+	for version, want := range map[int]format.Rules{6: format.Unsliced, 8: format.Rules8} {
+		a, _ := unpackGolden(t, version)
+		if got := RulesOnDisk(a.config); got != want {
+			t.Errorf("those of format %d are %d", version, got)
+		}
+		a.Close()
+	}
+}

@@ -65,7 +65,7 @@ func (n *Network) keepUp(ctx context.Context, l *link) {
 			case errors.As(err, new(x509.UnknownAuthorityError)):
 				logger.Warn("the replica at this peer's address has another group's keys", "reason", err)
 			case strings.Contains(err.Error(), "no application protocol"): // crypto/tls has no type for it
-				logger.Warn("this peer runs a keelhaul that does not speak this one's wire format; upgrade the older", "format", format.Wire)
+				logger.Warn("this peer runs a keelhaul that does not speak this one's wire format; upgrade the older", "format", format.Wire, "fingerprint", format.Fingerprint)
 			default:
 				logger.Info("link is down", "reason", err)
 			}

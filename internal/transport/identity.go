@@ -28,7 +28,7 @@ func seatOf(certificate *x509.Certificate) int {
 
 // protocol is negotiated in the handshake, so replicas that would
 // misunderstand each other never exchange a frame.
-func (l Lane) protocol() string { return fmt.Sprintf("keelhaul/%d/%v", format.Wire, l) }
+func (l Lane) protocol() string { return format.Link(l.String()) }
 
 func (c Config) baseTLS() *tls.Config {
 	certificate := func() *tls.Certificate {

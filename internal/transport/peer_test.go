@@ -256,7 +256,7 @@ func TestOnlyPeersOfThisGroupAndVersionGetIn(t *testing.T) {
 	g, stranger := newGroup(t), newGroup(t)
 	g.collect(0)
 	stem := filepath.Join(config.ClientKeys(g.dir), "client")
-	current := fmt.Sprintf("keelhaul/%d/control", format.Wire)
+	current := format.Link("control")
 	for name, attempt := range map[string]struct {
 		certificate tls.Certificate
 		protocols   []string
@@ -268,6 +268,7 @@ func TestOnlyPeersOfThisGroupAndVersionGetIn(t *testing.T) {
 		"other group":   {stranger.configs[1].PeerCertificate, []string{current}},
 		"nobody":        {tls.Certificate{}, []string{current}},
 		"other version": {g.configs[1].PeerCertificate, []string{fmt.Sprintf("keelhaul/%d/control", format.Wire-1)}},
+		"other rules":   {g.configs[1].PeerCertificate, []string{fmt.Sprintf("keelhaul/%d-00000000/control", format.Wire)}},
 		"no version":    {g.configs[1].PeerCertificate, nil},
 	} {
 		connection := tls.Client(must(net.Dial("tcp", g.addresses[0])), &tls.Config{

@@ -27,7 +27,7 @@ import (
 func (g *group) greet(seat int, as *config.Config, lane string, limit int64) []byte {
 	connection, err := tls.Dial("tcp", g.Replica(seat).Listen.Peer, &tls.Config{
 		Certificates: []tls.Certificate{as.PeerCertificate}, RootCAs: as.Authority, ServerName: transport.CertificateName(seat),
-		NextProtos: []string{fmt.Sprintf("keelhaul/%d/%s", format.Wire, lane)},
+		NextProtos: []string{format.Link(lane)},
 	})
 	if err != nil {
 		g.t.Fatal(err)

@@ -201,7 +201,7 @@ func TestAnOutsideAuthorityMakesNoPeer(t *testing.T) {
 		c.URIs, c.DNSNames, c.ExtKeyUsage = model.URIs, model.DNSNames, model.ExtKeyUsage
 	})
 	for address, name := range map[string]string{g.Replica(0).Listen.Peer: transport.CertificateName(0), g.Replica(0).Listen.Client: "localhost"} {
-		security := &tls.Config{RootCAs: g.Replica(0).Authority, ServerName: name, NextProtos: []string{fmt.Sprintf("keelhaul/%d/control", format.Wire), "h2"}}
+		security := &tls.Config{RootCAs: g.Replica(0).Authority, ServerName: name, NextProtos: []string{format.Link("control"), "h2"}}
 		security.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			return &tls.Certificate{Certificate: [][]byte{forged.Chain[0].Raw}, PrivateKey: forged.Key}, nil
 		}

@@ -84,7 +84,7 @@ func TestStrangersStopNeitherPort(t *testing.T) {
 				if listen := g.Replica(seat).Listen; port == "client" {
 					flood(t, listen.Client, "h2", 150, chain)
 				} else {
-					flood(t, listen.Peer, fmt.Sprintf("keelhaul/%d/control", format.Wire), 150, chain)
+					flood(t, listen.Peer, format.Link("control"), 150, chain)
 				}
 			}
 			writes := 20

@@ -435,7 +435,7 @@ func (s *scene) asPeer(t *testing.T) {
 	knock := func(certificate tls.Certificate) error {
 		conn := must(tls.Dial("tcp", s.Replica(0).Listen.Peer, &tls.Config{
 			RootCAs: s.admin.tls.RootCAs, ServerName: transport.CertificateName(0), Certificates: []tls.Certificate{certificate},
-			NextProtos: []string{fmt.Sprint("keelhaul/", format.Wire, "/relay")},
+			NextProtos: []string{format.Link("relay")},
 		}))
 		defer conn.Close()
 		conn.SetDeadline(time.Now().Add(patience))

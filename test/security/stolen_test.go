@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -84,7 +83,7 @@ func (g *group) knockAs(thief *config.Config, seat int) (conn *tls.Conn, admitte
 	eventually(g.t, func(context.Context) (err error) {
 		conn, err = tls.Dial("tcp", g.Replica(seat).Listen.Peer, &tls.Config{
 			RootCAs: thief.Authority, ServerName: transport.CertificateName(seat), Certificates: []tls.Certificate{thief.PeerCertificate},
-			NextProtos: []string{fmt.Sprintf("keelhaul/%d/%v", format.Wire, transport.Forward)},
+			NextProtos: []string{format.Link(transport.Forward.String())},
 		})
 		return err
 	})

@@ -12,8 +12,7 @@ const (
 	// OldestDisk is the earliest format that opens in place. Nothing is converted: its frames, entries
 	// and signatures stay valid, and give way to new ones as the log is trimmed.
 	OldestDisk = 2
-	// Wire covers the messages between replicas, and also what applying an entry
-	// does, since replicas that differ in that cannot agree. Each link begins with it.
+	// Wire covers the messages between replicas. Each link begins with it, and with the [Fingerprint] of the [Rules].
 	Wire = 8
 )
 

@@ -1,5 +1,7 @@
 package format
 
+import "fmt"
+
 // Rules says what applying an entry does. Each entry names its own, so a log replays as it first ran, whichever program reads it.
 //
 // Any change to a response, to the state, or to the work that the state machine counts needs the next number, even if it only makes
@@ -12,7 +14,8 @@ const (
 	Unsliced Rules = 0
 	// Rules7 delete large ranges and leases in slices.
 	Rules7 Rules = 7
-	// Rules8 never ration an entry for history that cannot be trimmed, and give each slice room for one key.
+	// Rules8 never ration an entry for history that cannot be trimmed, and give each slice room for one key. A deletion in slices counts
+	// whole against the quota, a lease is revoked only once, and a salvage that has lost the totals assumes that there were endings.
 	Rules8 Rules = 8
 
 	// Current are the rules of the entries that this program makes.
@@ -21,3 +24,9 @@ const (
 
 // Known reports whether this program can apply an entry with these rules.
 func (r Rules) Known() bool { return r == Unsliced || Rules7 <= r && r <= Current }
+
+// Fingerprint is a hash of what the current rules make of a recorded log: see recorded_test.go in package kv, which checks it.
+const Fingerprint = "cfa759bf"
+
+// Link returns the name by which replicas open a link on a lane. Builds that would apply an entry differently never agree on it.
+func Link(lane string) string { return fmt.Sprintf("keelhaul/%d-%s/%s", Wire, Fingerprint, lane) }
