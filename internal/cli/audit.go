@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -13,6 +14,7 @@ import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/kv/backup"
+	"github.com/keelhaul/keelhaul/internal/mirror"
 )
 
 func auditCommand() *cobra.Command {
@@ -111,16 +113,39 @@ func parseTime(text string, now, after time.Time) (time.Time, error) {
 	}
 	for _, layout := range []string{time.RFC3339, time.DateTime, "2006-01-02T15:04:05", "2006-01-02 15:04", "2006-01-02T15:04", time.DateOnly} {
 		if at, err := time.ParseInLocation(layout, text, now.Location()); err == nil {
-			return at, nil
+			return at, onlyOnce(at, layout, text)
 		}
 		for day := range 2 {
 			date := after.In(now.Location()).AddDate(0, 0, day).Format(time.DateOnly)
 			if at, err := time.ParseInLocation(layout, date+"T"+text, now.Location()); err == nil && !at.Before(after) {
-				return at, nil
+				return at, onlyOnce(at, layout, date+"T"+text)
 			}
 		}
 	}
 	return now, fmt.Errorf(`%q is not a time; write 03:00, 2027-01-08, "2027-01-08 03:00", 2027-01-08T03:00:00Z, or 90m for so long ago`, text)
+}
+
+// onlyOnce fails if a local time was skipped or repeated, as when summer time begins or ends.
+func onlyOnce(at time.Time, layout, text string) error {
+	shown, err := time.Parse(layout, text)
+	if err != nil || layout == time.RFC3339 || layout == time.DateOnly {
+		return err
+	}
+	var meant []time.Time
+	for _, near := range []time.Duration{-24 * time.Hour, 0, 24 * time.Hour} {
+		_, offset := at.Add(near).Zone()
+		one := shown.Add(-time.Duration(offset) * time.Second).In(at.Location())
+		if _, then := one.Zone(); then == offset && !slices.ContainsFunc(meant, one.Equal) {
+			meant = append(meant, one)
+		}
+	}
+	switch len(meant) {
+	case 0:
+		return fmt.Errorf("the clocks skipped %q in this time zone; give the time in UTC, as in 2027-01-08T03:00:00Z", text)
+	case 1:
+		return nil
+	}
+	return fmt.Errorf("%q occurs twice in this time zone; write %s for the first, or %s for the second", text, mirror.Time(meant[0]), mirror.Time(meant[1]))
 }
 
 func localTime(millis int64) string {

@@ -80,7 +80,7 @@ It needs the right to read every key.`,
 		}
 		return err
 	}))
-	timeout := command.Flags().Lookup("timeout") // An outage is logged only when a call has ended.
+	timeout := command.Flags().Lookup("timeout") // Pieces get smaller, and the log gets a cause, only when a call has ended.
 	timeout.DefValue = "15s"
 	cobra.CheckErr(timeout.Value.Set(timeout.DefValue))
 	command.Flags().DurationVar(&options.Keep, "keep", 72*time.Hour, "drop cuts that are older")
@@ -121,7 +121,7 @@ func serveFigures(address string, f *mirror.Figures) (*http.Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	registry, started := prometheus.NewRegistry(), time.Now().UnixMilli()
+	registry, started := prometheus.NewRegistry(), time.Now()
 	gauge := func(name, help string, value func() float64) {
 		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "keelhaul_mirror_" + name, Help: help}, value))
 	}
@@ -129,7 +129,12 @@ func serveFigures(address string, f *mirror.Figures) (*http.Server, error) {
 		registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "keelhaul_mirror_" + name, Help: help}, func() float64 { return float64(count.Load()) }))
 	}
 	since := func(millis int64) float64 { return time.Since(time.UnixMilli(millis)).Seconds() }
-	gauge("lag_seconds", "How much would be lost with the group now. Until a cut can be restored, the time since the mirror started.", func() float64 { return since(cmp.Or(f.Saved.Load(), started)) })
+	gauge("lag_seconds", "How much would be lost with the group now. Until a cut can be restored, the time since the mirror started.", func() float64 {
+		if lag, restorable := f.Lag(); restorable {
+			return lag.Seconds()
+		}
+		return time.Since(started).Seconds()
+	})
 	gauge("reach_seconds", "The age of the oldest cut since the last loss.", func() float64 { return since(cmp.Or(f.Oldest.Load(), time.Now().UnixMilli())) })
 	gauge("bytes", "The size of the files.", func() float64 { return float64(f.Bytes.Load()) })
 	gauge("losses", "Folders from before a loss, which are kept until somebody removes them.", func() float64 { return float64(f.Losses.Load()) })

@@ -56,7 +56,7 @@ func TestAMirrorIsRestoredAtATime(t *testing.T) {
 	expect(t, "put a second", "OK.*")
 	catchUp()
 	expect(t, "mirror files", "error: another mirror is writing to files")
-	expect(t, "mirror check files", `\S+ to \S+\t1 keys at the end\tfiles/0000000001-epoch-1`)
+	expect(t, "mirror check files", `\S+ to \S+\t1 keys at the end\tfiles/0000000001-epoch-1-[0-9a-f]{16}`)
 	expect(t, "restore files --replace", "error: .*encrypted; give .* --identity")
 	expect(t, "restore files --replace --identity other", "error: .*to another key.*")
 	expect(t, "restore files --replace --identity key --at 1h", "error: the first time that can be had .*")

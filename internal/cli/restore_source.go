@@ -29,7 +29,7 @@ type source struct {
 }
 
 func (s *source) addFlags(command *cobra.Command) {
-	command.Flags().StringVar(&s.at, "at", "", "take a mirror's last cut by this `time`: RFC 3339, \"2027-01-08 03:00\", or 10m (ago)")
+	command.Flags().StringVar(&s.at, "at", "", "take a mirror's cut of this `time`: RFC 3339, \"2027-01-08 03:00\", 10m (ago), or a cut's EPOCH/INDEX")
 	s.addIdentityFlag(command)
 }
 
@@ -103,6 +103,9 @@ const staleCut = 15 * time.Second
 
 // moment returns the cut that --at names.
 func (s *source) moment(r *run) (*mirror.Moment, error) {
+	if epoch, index, ok := mirror.ParseStamp(s.at); ok {
+		return interruptibly(r.ctx, func() (*mirror.Moment, error) { return mirror.FindStamp(s.path, epoch, index) })
+	}
 	var at time.Time
 	if s.at != "" {
 		var err error
@@ -110,9 +113,10 @@ func (s *source) moment(r *run) (*mirror.Moment, error) {
 			return nil, fmt.Errorf("--at: %w", err)
 		}
 	}
+	future := at.After(time.Now())
 	moment, err := interruptibly(r.ctx, func() (*mirror.Moment, error) { return mirror.Find(s.path, at) })
-	if err == nil && at.Sub(moment.Time) > staleCut {
-		r.warn("the mirror has no cut between %s and %s", mirror.Time(moment.Time), mirror.Time(at))
+	if future && (err != nil || !moment.Time.Equal(at)) { // A cut may have such a time, by the mirror's clock.
+		return nil, errors.Join(fmt.Errorf("--at: %s is in the future; check its time zone", localTime(at.UnixMilli())), err)
 	}
 	return moment, err
 }

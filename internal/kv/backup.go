@@ -52,7 +52,7 @@ func (b *backupReader) page(r *pb.BackupRequest) *pb.BackupResponse {
 		b.fail(pb.Error_ERROR_BUSY)
 		return nil
 	}
-	changed, next := b.changesFrom(start, r.Key)
+	changed, next := b.changesFrom(start, r.Key, PageRoom)
 	if b.failed() {
 		return nil
 	}
@@ -62,7 +62,7 @@ func (b *backupReader) page(r *pb.BackupRequest) *pb.BackupResponse {
 		return &pb.BackupResponse{Page: page, Next: request}
 	}
 	// New keys have room of their own, so that no rate of change can crowd them out.
-	if page.Kvs, request.Key = b.appendKeysFrom(page.Kvs, r.Key); len(request.Key) > 0 {
+	if page.Kvs, request.Key = b.appendKeysFrom(page.Kvs, r.Key, PageRoom); len(request.Key) > 0 {
 		return &pb.BackupResponse{Page: page, Next: request}
 	}
 
@@ -86,7 +86,10 @@ func (b *backupReader) summary(producers int64) *pb.Summary {
 // present is the moment of the next change.
 func (b *backupReader) present() Moment { return Moment{Revision: b.meta.index + 1} }
 
-func (b *backupReader) pageRoom() int64 { return max(b.limits.ResponseBytes/backupShare, 1) }
+// bytesIn returns how much fits in some room: see [PageRoom].
+func (b *backupReader) bytesIn(room int64) int64 {
+	return max(b.limits.ResponseBytes/backupShare*room/PageRoom, 1)
+}
 
 func (b *backupReader) pair(key []byte, found Record) *pb.KeyValue {
 	kv := &pb.KeyValue{}
@@ -102,8 +105,9 @@ func (b *backupReader) pair(key []byte, found Record) *pb.KeyValue {
 func pairSize(kv *pb.KeyValue) int64 { return int64(KeyOverhead + len(kv.Key) + len(kv.Value)) }
 
 // changesFrom returns a page of the keys that have changed from a moment on, and where to go on. If end is set, only keys below it count.
-func (b *backupReader) changesFrom(start Moment, end []byte) (kvs []*pb.KeyValue, next Moment) {
+func (b *backupReader) changesFrom(start Moment, end []byte, room int64) (kvs []*pb.KeyValue, next Moment) {
 	var dropped []changedKey
+	workBefore := b.requestWork()
 	if start.Revision < b.meta.compacted {
 		var known bool
 		dropped, known = b.history.overtaken.since(start, &b.meta)
@@ -117,14 +121,15 @@ func (b *backupReader) changesFrom(start Moment, end []byte) (kvs []*pb.KeyValue
 		return nil, next
 	}
 	b.history.savePage()
-	room, scanned, taken := b.pageRoom(), 0, map[string]bool{}
+	pages := (room + PageRoom - 1) / PageRoom
+	left, scanned, taken := b.bytesIn(room), 0, map[string]bool{}
 	take := func(key []byte, found Record) {
 		kvs = append(kvs, b.pair(key, found))
-		room -= pairSize(kvs[len(kvs)-1])
+		left -= pairSize(kvs[len(kvs)-1])
 	}
 	b.history.eachChangeFrom(start, dropped, func(changed historyItem) bool {
 		// A page may end inside a revision, which can have millions of changes.
-		if scanned > 0 && start.Before(changed.at) && (room <= 0 || scanned >= historyScanBytes || b.requestWork() > b.limits.sliceWork()) {
+		if scanned > 0 && start.Before(changed.at) && (left <= 0 || int64(scanned) >= pages*historyScanBytes || b.requestWork()-workBefore > pages*b.limits.sliceWork()) {
 			next = changed.at
 			return false
 		}
@@ -145,15 +150,15 @@ func (b *backupReader) changesFrom(start Moment, end []byte) (kvs []*pb.KeyValue
 }
 
 // appendKeysFrom appends a page of the keys as they are now, and returns the next key, if there is one.
-func (b *backupReader) appendKeysFrom(kvs []*pb.KeyValue, first []byte) (_ []*pb.KeyValue, next []byte) {
-	room := b.pageRoom()
+func (b *backupReader) appendKeysFrom(kvs []*pb.KeyValue, first []byte, room int64) (_ []*pb.KeyValue, next []byte) {
+	left := b.bytesIn(room)
 	b.scan(records.between(first, []byte{0}), func(stored, encoded []byte) bool {
-		if room <= 0 {
+		if left <= 0 {
 			next = b.keep(stored[1:])
 			return false
 		}
 		kvs = append(kvs, b.pair(stored[1:], DecodeRecord(encoded)))
-		room -= pairSize(kvs[len(kvs)-1])
+		left -= pairSize(kvs[len(kvs)-1])
 		return true
 	})
 	return kvs, next

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -15,35 +16,59 @@ import (
 
 func (b *backupReader) piece(r *pb.MirrorRequest) *pb.MirrorResponse {
 	from := r.GetFrom()
+	if from != nil && !b.vouchesFor(from) {
+		b.fail(pb.Error_ERROR_COMPACTED)
+		return nil
+	}
+	if !r.GetScan() || from == nil {
+		return &pb.MirrorResponse{Piece: b.wrap(b.changes(from, r))}
+	}
+	part := b.pieceFrom(from)
+	b.scanPart(part, r.ScanFrom, roomFor(r.ScanRoom))
+	response := &pb.MirrorResponse{Piece: b.wrap(part)}
+	if r.ThenChanges {
+		response.Changes = b.wrap(b.changes(part.To, r))
+	}
+	return response
+}
+
+func roomFor(asked uint32) int64 { return int64(min(cmp.Or(asked, PageRoom), MostRoom)) }
+
+// pieceFrom returns one that has read nothing yet.
+func (b *backupReader) pieceFrom(from *pb.Cursor) *pb.Piece {
 	to := &pb.Cursor{Epoch: uint64(b.meta.epoch), Index: uint64(b.meta.index), Revision: b.present().Revision}
 	if from != nil {
-		if !b.vouchesFor(from) {
-			b.fail(pb.Error_ERROR_COMPACTED)
-			return nil
-		}
 		to.Revision, to.Step, to.Trails = from.Revision, from.Step, from.Trails
 	}
-	piece := &pb.Piece{From: from, To: to}
-	if r.GetScan() && from != nil {
-		b.scanPart(piece, r.ScanFrom)
-	} else {
-		var next Moment
-		if piece.Kvs, next = b.changesFrom(Moment{Revision: to.Revision, Step: to.Step}, nil); b.failed() {
-			return nil
-		}
-		// Later slices of these will fall behind the cursor. So a large deletion holds up no cut.
-		for _, e := range b.endings.all() {
-			if to.Revision <= e.next.Revision && e.next.Revision < next.Revision {
-				piece.Endings = append(piece.Endings, &pb.Ending{Revision: e.next.Revision, Lease: e.lease, Key: e.from, RangeEnd: e.end})
-			}
-		}
-		if to.Revision, to.Step = next.Revision, next.Step; b.readTrails(piece) && next == b.present() {
-			piece.Cut = b.cut(r)
-		}
+	return &pb.Piece{From: from, To: to}
+}
+
+func (b *backupReader) wrap(piece *pb.Piece) []byte {
+	if b.failed() {
+		return nil
 	}
 	wrapped := WrapPiece(piece)
 	b.chargeResponse(len(wrapped))
-	return &pb.MirrorResponse{Piece: wrapped}
+	return wrapped
+}
+
+func (b *backupReader) changes(from *pb.Cursor, r *pb.MirrorRequest) *pb.Piece {
+	piece, room := b.pieceFrom(from), roomFor(r.GetChangesRoom())
+	to := piece.To
+	var next Moment
+	if piece.Kvs, next = b.changesFrom(Moment{Revision: to.Revision, Step: to.Step}, nil, room); b.failed() {
+		return nil
+	}
+	// Later slices of these will fall behind the cursor. So a large deletion holds up no cut.
+	for _, e := range b.endings.all() {
+		if to.Revision <= e.next.Revision && e.next.Revision < next.Revision {
+			piece.Endings = append(piece.Endings, &pb.Ending{Revision: e.next.Revision, Lease: e.lease, Key: e.from, RangeEnd: e.end})
+		}
+	}
+	if to.Revision, to.Step = next.Revision, next.Step; b.readTrails(piece, room) && next == b.present() {
+		piece.Cut = b.cut(r)
+	}
+	return piece
 }
 
 // vouchesFor reports whether the present state goes on from the one that a reader last saw.
@@ -56,25 +81,25 @@ func (b *backupReader) vouchesFor(seen *pb.Cursor) bool {
 }
 
 // scanPart reads a part of the keys or, after those, of the audit trails. Its cursor is a key of the store.
-func (b *backupReader) scanPart(piece *pb.Piece, from []byte) {
+func (b *backupReader) scanPart(piece *pb.Piece, from []byte, room int64) {
 	piece.Scan, piece.ScanFrom = true, from
 	trails := auditRecords.all()
 	if !bytes.HasPrefix(from, trails.from) {
 		var next []byte
-		if piece.Kvs, next = b.appendKeysFrom(nil, bytes.TrimPrefix(from, records.all().from)); next != nil {
+		if piece.Kvs, next = b.appendKeysFrom(nil, bytes.TrimPrefix(from, records.all().from), room); next != nil {
 			piece.ScanTo = append(records.append(nil), next...)
 			return
 		}
 		from = trails.from
 	}
-	room := b.pageRoom()
+	left := b.bytesIn(room)
 	b.scan(span{from, trails.to}, func(key, row []byte) bool {
-		if room <= 0 {
+		if left <= 0 {
 			piece.ScanTo = b.keep(key)
 			return false
 		}
 		in := Reader{Rest: key[1:]}
-		room -= b.takeRecord(piece, b.keep(in.Bytes()), auditRowOf(key, row))
+		left -= b.takeRecord(piece, b.keep(in.Bytes()), auditRowOf(key, row))
 		return true
 	})
 }
@@ -86,8 +111,8 @@ func (b *backupReader) takeRecord(piece *pb.Piece, prefix []byte, row auditRow) 
 }
 
 // readTrails takes a page of new audit records, and reports whether those are all.
-func (b *backupReader) readTrails(piece *pb.Piece) (all bool) {
-	room := b.pageRoom()
+func (b *backupReader) readTrails(piece *pb.Piece, room int64) (all bool) {
+	left := b.bytesIn(room)
 	piece.To.Trails, all = nil, true
 	for _, t := range b.audit.trails().Trails {
 		cursor := &pb.TrailCursor{Trail: checksum.OfBytes(t.Prefix)}
@@ -101,8 +126,8 @@ func (b *backupReader) readTrails(piece *pb.Piece) (all bool) {
 			cursor.Read = t.Appended // a base has those
 		}
 		b.audit.each(t, cursor.Read+1, func(row auditRow) bool {
-			if all = all && room > 0; all {
-				cursor.Read, room = row.number, room-b.takeRecord(piece, t.Prefix, row)
+			if all = all && left > 0; all {
+				cursor.Read, left = row.number, left-b.takeRecord(piece, t.Prefix, row)
 			}
 			return all
 		})

@@ -5,13 +5,20 @@
 // first to any cut after its last give the group's state at that cut. So a base needs no history, and holds up no cut.
 //
 //	files.go      the names of folders and files
+//	runs.go       the order of folders, and runs that were copied into one
 //	frames.go     a piece in a file: its label, compression and encryption
 //	chain.go      reading frames, of which each must follow the last
 //	ledger.go     leases and producers, which come as differences
-//	follow.go     the mirror: what it asks for next, and what it makes of an epoch
-//	writer.go     appending, and going on after a restart
+//	follow.go     the mirror: what it asks for next, and what it stores
+//	room.go       how large its pieces may be
+//	gaps.go       what it makes of an epoch
+//	clock.go      the time that labels a cut, and the time that ages it
+//	health.go     its figures, and when it says that it is held up
+//	writer.go     appending
 //	upkeep.go     finding damage, and dropping old files
-//	moment.go     choosing a cut, and turning it into a backup's pages
+//	stretch.go    the cuts that are read from one base
+//	find.go       choosing a cut
+//	moment.go     turning it into a backup's pages
 //	extras.go     revocations
 //	trail.go      audit trails
 //

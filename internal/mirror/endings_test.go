@@ -13,7 +13,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/kv/backup"
-	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
@@ -51,7 +50,7 @@ func TestLargeDeletionsHoldUpNoCut(t *testing.T) {
 					s.machine.Apply([]kv.Batch{{Data: s.machine.Tick(25 * time.Millisecond)}}, 0)
 				}
 				response := s.do(request)
-				if piece, _ := kvapi.UnwrapPiece(response.GetMirror().GetPiece()); piece.GetCut() != nil {
+				if hasCut(response) {
 					states[time.Now()] = keys()
 				} else if response.Err() != nil {
 					t.Error(response.Err())

@@ -3,6 +3,7 @@ package mirror
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -26,33 +27,38 @@ const (
 type file struct {
 	path   string
 	number uint64
-	// began is the time of its first frame.
+	// began is the time of its first frame. That of every other is within fileAge of it, either way.
 	began time.Time
 	kind  kind
 	size  int64
 }
 
-// A folder has the files between two losses. It is named for its first file, and for the epoch of that.
+// A folder has the files of one run, between two losses. A run is all that mirrors have written to one directory.
+// It is named for its first file, for the epoch of that, and at random, so that no copy of another run's lands in it.
 type folder struct {
-	path   string
-	number uint64
-	files  []file
+	path          string
+	number, epoch uint64
+	files         []file
+	// mingled says that its path has the files of other runs too.
+	mingled bool
 }
 
 const timeInName = "20060102T150405.000Z"
 
 var (
-	folderName = regexp.MustCompile(`^(\d{10})-epoch-\d+$`)
+	folderName = regexp.MustCompile(`^(\d{10})-epoch-(\d+)(-[0-9a-f]{16})?$`)
 	fileName   = regexp.MustCompile(`^(\d{10})-(\d{8}T\d{6}\.\d{3}Z)\.(base|whole|cuts)$`)
 )
 
-func nameFolder(number, epoch uint64) string { return fmt.Sprintf("%010d-epoch-%d", number, epoch) }
+func nameFolder(number, epoch uint64) string {
+	return fmt.Sprintf("%010d-epoch-%d-%016x", number, epoch, rand.Uint64())
+}
 
 func nameFile(number uint64, began time.Time, k kind) string {
 	return fmt.Sprintf("%010d-%s.%s", number, began.UTC().Format(timeInName), k)
 }
 
-// list returns the folders that have files, oldest first. It ignores all other names.
+// list returns the folders that have files, in the order of the group's stamps. It ignores all other names.
 func list(dir string) (folders []folder, _ error) {
 	entries, err := os.ReadDir(dir)
 	if err != nil {
@@ -65,13 +71,15 @@ func list(dir string) (folders []folder, _ error) {
 		}
 		f := folder{path: filepath.Join(dir, entry.Name())}
 		f.number, _ = strconv.ParseUint(parts[1], 10, 64)
+		f.epoch, _ = strconv.ParseUint(parts[2], 10, 64)
 		if f.files, err = listFiles(f.path); err != nil && !os.IsNotExist(err) {
 			return nil, err
 		}
 		if len(f.files) > 0 {
-			folders = append(folders, f)
+			folders = append(folders, f.runs()...)
 		}
 	}
+	sortByStamps(folders)
 	return folders, nil
 }
 

@@ -19,9 +19,9 @@ import (
 )
 
 const (
-	// cutEvery is the time between two cuts. One that changes nothing is stored only after idleEvery.
+	// cutEvery is the time between two cuts. One that changes nothing is stored only after idleEvery, or as the last before a change.
 	cutEvery, idleEvery = 500 * time.Millisecond, 10 * time.Second
-	// While cuts can be restored, a base rests for so many times as long as each of its parts has taken.
+	// While cuts can be restored, a base rests for so many times as long as each of its parts has taken, or until the next cut.
 	baseRest = 2
 	// A base is due when the files since the last are so many times its size, and at least leastCutBytes.
 	cutsPerBase, leastCutBytes = 2, 64 << 20
@@ -29,8 +29,6 @@ const (
 	basesPerKeep, baseAge = 4, 24 * time.Hour
 	// One call is in flight, so that quick retries add nothing to an overload.
 	retryAfter = 50 * time.Millisecond
-	// reportEvery is how often the group's metrics are told that it has a backup, and a lasting trouble is logged.
-	reportEvery = time.Minute
 )
 
 // Options say what to mirror, and how.
@@ -47,27 +45,23 @@ type Options struct {
 	// Fatal reports whether an error of Ask will last until somebody acts.
 	Fatal func(error) bool
 	Log   *slog.Logger
+
+	// wall stands in for time.Now, where that labels a cut.
+	wall func() time.Time
 }
 
-// Figures are what a running mirror's metrics show.
-type Figures struct {
-	// Saved is when the last restorable cut was asked for, and Oldest the time of the first, in milliseconds since 1970.
-	Saved, Oldest atomic.Int64
-	Bytes, Losses atomic.Int64
-	// These count since the start.
-	Bases, Gaps, Damages atomic.Int64
-}
-
-// follower is the mirror. Only its figures, tip and spoiled are shared with the upkeep.
+// follower is the mirror. Only its clock, figures, tip, spoiled and trouble are shared with other goroutines.
 type follower struct {
 	Options
 	*Figures
 	writer
+	clock  clock
+	rooms  rooms
 	ledger ledger
 	// connected says that the group has answered, and adrift that the next piece begins at the present.
 	connected, adrift bool
-	// restorable says that the chain leads back to a whole base.
-	restorable bool
+	// restorable says that the chain leads back to a whole base, and behind that the last changes had no cut.
+	restorable, behind bool
 	// next is the kind of the next piece of changes.
 	next kind
 	// scan is the wrapped request for the base's next part, if one is under way. That is not due before scanAt.
@@ -75,12 +69,26 @@ type follower struct {
 	scanAt, cutAt time.Time
 	// The latest base has this first file, and took so long to come. cutBytes have been written since.
 	base                uint64
-	baseBegan           time.Time
+	baseBegan           time.Duration
 	baseBytes, cutBytes int64
+	// idle is the last cut, if that changed nothing and has not been stored. The last that was stored arrived at cutStored.
+	idle      *arrival
+	cutStored time.Duration
+	// lastAnswer is the clock's last reading.
+	lastAnswer reading
 
 	tip atomic.Pointer[tip]
 	// spoiled is the first file of a base whose chain is broken.
 	spoiled atomic.Uint64
+	// trouble is the likeliest reason, should there be no recent cut.
+	trouble atomic.Pointer[error]
+}
+
+// An arrival is a piece, and when it was asked for and came.
+type arrival struct {
+	*pb.Piece
+	wrapped         []byte
+	asked, answered reading
 }
 
 var errOtherGroup = errors.New("use another directory")
@@ -92,38 +100,49 @@ func Follow(ctx context.Context, options Options, figures *Figures) error {
 		return err
 	}
 	defer lock.Close()
-	f := &follower{Options: options, Figures: figures, writer: writer{dir: options.Dir}, next: opensBase}
+	f := &follower{Options: options, Figures: figures, writer: writer{dir: options.Dir}, next: opensBase, rooms: newRooms()}
+	if f.clock = (clock{wall: options.wall, started: time.Now()}); options.wall == nil {
+		f.clock.wall = time.Now
+	}
 	defer f.close()
 	if err := f.resume(); err != nil {
 		return err
 	}
+	f.trouble.Store(&errSlow)
 	ctx, stop := context.WithCancel(ctx)
 	var others sync.WaitGroup
 	defer others.Wait()
 	defer stop()
 	others.Go(func() { f.keepUp(ctx) })
 	others.Go(func() { f.report(ctx) })
+	others.Go(func() { f.watch(ctx) })
 
-	var failing, logged time.Time
+	var failing time.Time
 	for {
 		switch err := f.step(ctx); {
 		case ctx.Err() != nil:
-			return nil
+			return f.storeIdle()
 		case err == nil:
-			if !logged.IsZero() {
-				f.Log.Info("the mirror goes on", "event", "resumed", "after", time.Since(failing).Round(time.Millisecond))
-			}
-			failing, logged = time.Time{}, time.Time{}
+			failing = time.Time{}
+			f.trouble.Store(f.hindrance())
 		case errors.Is(err, errOtherGroup) || !f.connected && f.Fatal(err):
 			return err
 		default:
-			if failing = cmp.Or(failing, time.Now()); time.Since(failing) > 2*cutEvery && time.Since(logged) > reportEvery {
-				logged = time.Now()
-				f.Log.Warn("the mirror is held up", "event", "held-up", "error", err)
-			}
+			failing = cmp.Or(failing, time.Now())
+			f.trouble.Store(&err)
 			sleep(ctx, min(max(time.Since(failing)/20, retryAfter), cutEvery))
 		}
 	}
+}
+
+func (f *follower) hindrance() *error {
+	switch {
+	case f.behind:
+		return &errBehind
+	case !f.restorable:
+		return &errNoBase
+	}
+	return &errSlow
 }
 
 func sleep(ctx context.Context, pause time.Duration) bool {
@@ -141,11 +160,18 @@ func (f *follower) resume() error {
 		return err
 	}
 	current := folders[len(folders)-1]
-	sound := f.writer.resume(current)
-	if f.last != nil && f.last.Recipients != 0 && len(f.Recipients) == 0 {
+	last, sound := current.last()
+	if last != nil && last.Recipients != 0 && len(f.Recipients) == 0 {
 		return fmt.Errorf("%s: %w; give --encrypt-to, or use another directory for a mirror in the clear", f.dir, backup.ErrEncrypted)
 	}
-	if f.adrift = f.last == nil; !sound {
+	if current.mingled {
+		return fmt.Errorf("%s has the files of several runs, which can be restored but not added to; move it elsewhere, or use another directory", current.path)
+	}
+	f.folder, f.number, f.last, f.adrift = current.path, current.files[len(current.files)-1].number, last, last == nil
+	if last != nil {
+		f.clock.ranBefore, f.lastAnswer = ranOf(last.RanMillis), reading{wall: last.time()}
+	}
+	if !sound {
 		f.noteDamage(damage(current.files[len(current.files)-1].path, "it does not end as it was written"))
 		return nil
 	}
@@ -154,14 +180,19 @@ func (f *follower) resume() error {
 		return nil
 	}
 	latest := bases[len(bases)-1]
-	if f.restorable = f.last.Restorable; f.restorable {
-		f.Saved.Store(f.last.Millis)
-	} else {
-		f.Saved.Store(current.files[latest.closes].began.UnixMilli()) // or later
+	saved := last.asked()
+	if f.restorable = last.Restorable; !f.restorable || !last.Cut {
+		saved = current.files[latest.closes].began // or later
 	}
-	since := current.files[latest.closes:]
-	if !slices.ContainsFunc(since, func(one file) bool { return one.kind == opensBase }) && f.restorable && f.last.Recipients == hashOf(f.Recipients) {
-		f.next, f.base, f.baseBegan = goesOn, current.files[latest.opens].number, current.files[latest.opens].began
+	if age := f.clock.wall().Sub(saved); age >= 0 {
+		saved = time.Now().Add(-age)
+		f.saved.Store(&saved)
+	}
+	// The last frames may have new recipients while the base does not.
+	since, opening, recipients := current.files[latest.closes:], current.files[latest.opens].label(), hashOf(f.Recipients)
+	if !slices.ContainsFunc(since, func(one file) bool { return one.kind == opensBase || one.label().GetRecipients() != recipients }) &&
+		f.restorable && opening != nil && opening.Recipients == recipients {
+		f.next, f.base, f.baseBegan = goesOn, current.files[latest.opens].number, ranOf(opening.RanMillis)
 		f.baseBytes, f.cutBytes = sizeOf(current.files[latest.opens:latest.closes]), sizeOf(since)
 	}
 	return nil
@@ -172,73 +203,123 @@ func (f *follower) noteDamage(err error) {
 	f.Log.Error("the files are damaged, so a new base begins", "event", "damage", "error", err)
 }
 
-// step reads one piece, and stores it.
+// step makes one call, and stores what it brings. Changes that have no cut yet come before a base.
 func (f *follower) step(ctx context.Context) error {
 	if f.base != 0 && f.spoiled.Load() == f.base {
 		f.beginAgain()
 	} else if f.next == goesOn && f.scan == nil && f.baseIsDue() {
 		f.next = opensBase
 	}
-	wake := f.cutAt
-	if f.scan != nil && f.scanAt.Before(wake) {
+	scans, wake := f.scan != nil && !f.behind, f.cutAt
+	if scans && f.scanAt.Before(wake) {
 		wake = f.scanAt
 	}
-	if sleep(ctx, min(time.Until(wake), cutEvery)); f.scan != nil && time.Now().Before(f.cutAt) {
-		return f.readBase(ctx)
+	if !sleep(ctx, min(time.Until(wake), cutEvery)) {
+		return nil
 	}
-	return f.readChanges(ctx)
+	request := new(pb.MirrorRequest)
+	if scans {
+		wrapped, err := pb.UnwrapRequest(f.scan)
+		if err != nil {
+			f.scan, f.next = nil, opensBase
+			return err
+		}
+		// A part takes a cut along if that would be late after it, so a base costs a cut no round trip.
+		request = wrapped.GetMirror()
+		request.ScanRoom, request.ThenChanges = f.rooms.forPart(), time.Until(f.cutAt) <= f.rooms.took
+	}
+	return f.read(ctx, request)
 }
 
 func (f *follower) baseIsDue() bool {
-	age := time.Since(f.baseBegan).Abs()
-	return f.cutBytes > max(min(max(cutsPerBase*f.baseBytes, leastCutBytes), f.MaxBytes/4), f.baseBytes/2) || age > min(f.Keep/basesPerKeep, baseAge)
+	age := f.clock.read().ran - f.baseBegan
+	return f.cutBytes > max(min(max(cutsPerBase*f.baseBytes, leastCutBytes), f.MaxBytes/4), f.baseBytes/2) || age.Abs() > min(f.Keep/basesPerKeep, baseAge)
 }
 
 // beginAgain gives up the chain.
 func (f *follower) beginAgain() {
-	f.next, f.scan, f.restorable, f.base = opensBase, nil, false, 0
+	f.next, f.scan, f.restorable, f.base, f.idle = opensBase, nil, false, 0, nil
 }
 
-// ask returns nil, and no error, if the group cannot go on from the cursor.
-func (f *follower) ask(ctx context.Context, request *pb.MirrorRequest) (piece *pb.Piece, wrapped []byte, err error) {
+func (f *follower) read(ctx context.Context, request *pb.MirrorRequest) error {
+	if !request.Scan || request.ThenChanges {
+		if f.next == opensBase {
+			f.ledger = ledger{}
+		}
+		f.ledger.describe(request)
+		request.ChangesRoom = f.rooms.forChanges()
+	}
+	began := time.Now()
+	pieces, err := f.ask(ctx, request)
+	for _, a := range pieces {
+		if err == nil && a.Scan {
+			err = f.takePart(a, began)
+		} else if err == nil {
+			err = f.takeChanges(ctx, a, began)
+		}
+	}
+	return err
+}
+
+// ask returns no piece, and no error, if the group cannot go on from the cursor.
+func (f *follower) ask(ctx context.Context, request *pb.MirrorRequest) (pieces []*arrival, _ error) {
 	if !f.adrift {
 		request.From = f.last.To
 	}
+	asked := f.clock.read()
 	response, err := f.Ask(ctx, &pb.Request{Op: &pb.Request_Mirror{Mirror: request}})
+	answered := f.clock.read()
 	if response != nil && !f.connected && f.last != nil && f.last.Group != f.Group() {
-		return nil, nil, fmt.Errorf("%s is a mirror of group %016x, but this is group %016x; %w", f.dir, f.last.Group, f.Group(), errOtherGroup)
+		return nil, fmt.Errorf("%s is a mirror of group %016x, but this is group %016x; %w", f.dir, f.last.Group, f.Group(), errOtherGroup)
 	}
 	if response.GetError() == pb.Error_ERROR_COMPACTED && !f.adrift {
+		err := f.storeIdle()
 		f.adrift = true
 		f.beginAgain()
-		return nil, nil, nil
+		return nil, err
 	} else if err != nil {
-		return nil, nil, err
+		f.rooms.onFailure(answered.ran - asked.ran)
+		return nil, err
 	}
-	f.connected, wrapped = true, response.GetMirror().GetPiece()
-	piece, err = kvapi.UnwrapPiece(wrapped)
-	return piece, wrapped, err
+	f.connected = true
+	f.noteClock(answered)
+	for i, wrapped := range [][]byte{response.GetMirror().GetPiece(), response.GetMirror().GetChanges()} {
+		if i > 0 && len(wrapped) == 0 {
+			break
+		}
+		piece, err := kvapi.UnwrapPiece(wrapped)
+		if err != nil {
+			return nil, err
+		}
+		pieces = append(pieces, &arrival{piece, wrapped, asked, answered})
+	}
+	return pieces, nil
 }
 
-func (f *follower) readBase(ctx context.Context) error {
-	request, err := pb.UnwrapRequest(f.scan)
-	if err != nil {
-		f.scan, f.next = nil, opensBase
+// noteClock logs a jump of the wall's time. Across a restart, only one backwards shows.
+func (f *follower) noteClock(now reading) {
+	step := now.step(f.lastAnswer)
+	if f.lastAnswer.ran == 0 {
+		step = min(now.wall.Sub(f.lastAnswer.wall), 0)
+	}
+	if step.Abs() > slack {
+		f.Log.Warn("the clock has jumped, so the times of the cuts before or after this one are wrong", "event", "clock", "from", Time(f.lastAnswer.wall), "to", Time(now.wall))
+	}
+	f.lastAnswer = now
+}
+
+func (f *follower) takePart(a *arrival, began time.Time) error {
+	next, took := scanRequest(a.ScanTo), a.answered.ran-a.asked.ran
+	if err := f.store(a, goesOn); err != nil {
 		return err
 	}
-	began := time.Now()
-	piece, wrapped, err := f.ask(ctx, request.GetMirror())
-	if piece == nil {
-		return err
-	}
-	next := scanRequest(piece.ScanTo)
-	if err := f.store(piece, wrapped, goesOn); err != nil {
-		return err
-	}
-	if f.scan, f.scanAt = next, time.Now(); len(piece.ScanTo) == 0 {
+	if f.scan, f.scanAt = next, time.Now(); len(a.ScanTo) == 0 {
 		f.scan, f.next, f.cutAt = nil, closesBase, time.Now()
 	} else if f.restorable {
-		f.scanAt = f.scanAt.Add(baseRest * time.Since(began))
+		f.scanAt = began.Add(min((1+baseRest)*took, cutEvery))
+		f.rooms.onPart(time.Since(began), callBetweenCuts)
+	} else {
+		f.rooms.onPart(took, longestCall)
 	}
 	return nil
 }
@@ -247,44 +328,40 @@ func scanRequest(from []byte) []byte {
 	return pb.WrapRequest(&pb.Request{Op: &pb.Request_Mirror{Mirror: &pb.MirrorRequest{Scan: true, ScanFrom: from}}})
 }
 
-func (f *follower) readChanges(ctx context.Context) error {
-	request, began := new(pb.MirrorRequest), time.Now()
-	if f.next == opensBase {
-		f.ledger = ledger{}
+func (f *follower) takeChanges(ctx context.Context, a *arrival, began time.Time) error {
+	if f.behind = a.Cut == nil; a.From == nil || f.next == opensBase && !f.behind {
+		f.rooms.quickest = a.answered.ran - a.asked.ran
 	}
-	f.ledger.describe(request)
-	piece, wrapped, err := f.ask(ctx, request)
-	if piece == nil {
-		return err
-	}
-	if piece.Cut == nil {
-		return f.store(piece, wrapped, goesOn)
+	if f.rooms.onChanges(a.answered.ran-a.asked.ran, f.behind); f.behind {
+		f.cutAt = began
+		return f.store(a, goesOn)
 	}
 	leases, producers := f.ledger.leaseSum(), f.ledger.producerSum
-	if !f.ledger.take(piece.Cut) { // as when a producer has been retired
-		if piece.Cut.Whole {
+	if !f.ledger.take(a.Cut) { // as when a producer has been retired
+		if f.cutAt = began; a.Cut.Whole {
 			return pb.Error_ERROR_CHECKSUM
 		}
 		return nil
 	}
 	if f.adrift {
-		if err := f.accountForGap(ctx, piece.To); err != nil {
+		if err := f.accountForGap(ctx, a.To); err != nil {
 			return err
 		}
 	}
-	same := sameCursor(piece.From, piece.To) && !piece.Cut.Whole && leases == piece.Cut.LeaseSum && producers == piece.Cut.ProducerSum && len(piece.Cut.Revocations) == 0
-	if !same || f.next != goesOn || time.Since(f.last.time()).Abs() >= idleEvery {
-		if err := f.store(piece, wrapped, f.next); err != nil {
+	same := sameCursor(a.From, a.To) && !a.Cut.Whole && leases == a.Cut.LeaseSum && producers == a.Cut.ProducerSum && len(a.Cut.Revocations) == 0
+	if same && f.next == goesOn && f.last.Cut && a.answered.ran-f.cutStored < idleEvery {
+		f.idle = a
+	} else {
+		if same {
+			f.idle = nil // This one says more.
+		}
+		if err := f.store(a, f.next); err != nil {
 			return err
 		}
 	}
-	f.passCut(piece.Cut.Summary)
-	if f.restorable {
-		f.Saved.Store(began.UnixMilli())
-	}
-	// However long cuts take, a base gets a turn between two.
-	if f.cutAt = began.Add(cutEvery); f.scan != nil && time.Until(f.cutAt) < cutEvery/5 {
-		f.cutAt = time.Now().Add(cutEvery / 5)
+	f.passCut(a.Cut.Summary)
+	if f.cutAt = began.Add(cutEvery); f.restorable {
+		f.saved.Store(&began)
 	}
 	return nil
 }
@@ -296,21 +373,36 @@ func (f *follower) passCut(summary *pb.Summary) {
 	case closesBase:
 		f.restorable, f.baseBytes, f.cutBytes = true, f.cutBytes, 0
 		f.Bases.Add(1)
-		f.Log.Info("a base is whole", "event", "base", "keys", summary.GetKeys(), "bytes", f.baseBytes, "took", time.Since(f.baseBegan).Round(time.Millisecond))
+		f.Log.Info("a base is whole", "event", "base", "keys", summary.GetKeys(), "bytes", f.baseBytes, "took", (f.clock.read().ran - f.baseBegan).Round(time.Millisecond))
 	}
 	f.next = goesOn
 }
 
-func (f *follower) store(piece *pb.Piece, wrapped []byte, k kind) error {
-	label := &pb.Label{From: piece.From, To: piece.To, Millis: time.Now().UnixMilli(), Group: f.Group(), Restorable: f.restorable || k == closesBase}
-	if piece.From != nil {
+// storeIdle records until when nothing had changed.
+func (f *follower) storeIdle() error {
+	idle := f.idle
+	if f.idle = nil; idle == nil {
+		return nil
+	}
+	return f.store(idle, goesOn)
+}
+
+func (f *follower) store(a *arrival, k kind) error {
+	if err := f.storeIdle(); err != nil {
+		return err
+	}
+	label := &pb.Label{
+		From: a.From, To: a.To, Group: f.Group(), Restorable: f.restorable || k == closesBase,
+		Millis: a.answered.wall.UnixMilli(), TookMillis: a.answered.since(a.asked).Milliseconds() + 1, RanMillis: a.answered.ran.Milliseconds(),
+	}
+	if a.From != nil {
 		label.Follows, label.Keys = f.last.sum, f.last.Keys
 	}
-	if cut := piece.Cut; cut != nil {
-		label.Cut, label.Keys, label.HasRevocations = true, cut.Summary.GetKeys(), len(cut.Revocations) > 0
+	if cut := a.Cut; cut != nil {
+		label.Cut, label.Keys, label.HasRevocations, f.cutStored = true, cut.Summary.GetKeys(), len(cut.Revocations) > 0, a.answered.ran
 	}
-	label.HasEndings, label.Unswept = len(piece.Endings) > 0, piece.Cut.GetUnswept()
-	next, encoded, err := newFrame(label, wrapped, f.Recipients)
+	label.HasEndings, label.Unswept = len(a.Endings) > 0, a.Cut.GetUnswept()
+	next, encoded, err := newFrame(label, a.wrapped, f.Recipients)
 	if err == nil {
 		err = f.append(next, encoded, k)
 	}
@@ -319,52 +411,9 @@ func (f *follower) store(piece *pb.Piece, wrapped []byte, k kind) error {
 		return err
 	}
 	if k == opensBase {
-		f.base, f.baseBegan, f.cutBytes = f.number, next.time(), 0
+		f.base, f.baseBegan, f.cutBytes = f.number, a.answered.ran, 0
 	}
 	f.cutBytes += int64(len(encoded))
 	f.tip.Store(&tip{f.folder, f.base, next.sum})
 	return nil
-}
-
-// accountForGap is for the first piece after a break in the chain. If the group may have lost what the files have, later ones go elsewhere.
-func (f *follower) accountForGap(ctx context.Context, now *pb.Cursor) error {
-	if f.last == nil {
-		f.newFolder(now.Epoch)
-		return nil
-	}
-	response, err := f.Ask(ctx, &pb.Request{Op: &pb.Request_Epochs{Epochs: &pb.EpochsRequest{After: f.last.To.GetEpoch()}}})
-	if err != nil {
-		return err
-	}
-	if f.Gaps.Add(1); f.last.Group == f.Group() && keeps(f.last.To, now, response.GetEpochs().GetEpochs()) {
-		f.Log.Warn("the group's history does not reach back to the last cut, so the mirror has a gap until a new base is whole", "event", "gap", "since", Time(f.last.time()))
-		return nil
-	}
-	f.Log.Error("an epoch may have lost data, so the files from before it are kept until you remove them", "event", "loss", "epoch", now.Epoch, "kept", f.folder, "until", Time(f.last.time()))
-	f.newFolder(now.Epoch)
-	return nil
-}
-
-// keeps reports whether the records of epochs vouch that all which was seen at one cursor led to another.
-func keeps(seen, now *pb.Cursor, epochs []*pb.Epoch) bool {
-	epoch := seen.GetEpoch()
-	for _, e := range epochs {
-		if e.Epoch > now.Epoch {
-			break
-		}
-		if e.PreviousEpoch != epoch || e.PreviousIndex < seen.GetIndex() || e.Lossy && !e.RollCall {
-			return false
-		}
-		epoch = e.Epoch
-	}
-	return epoch == now.Epoch && seen.GetIndex() <= now.Index
-}
-
-// report keeps the group's alert for old backups quiet, while it is mirrored.
-func (f *follower) report(ctx context.Context) {
-	for pause := 2 * cutEvery; sleep(ctx, pause); {
-		if time.Since(time.UnixMilli(f.Saved.Load())) < reportEvery && backup.Report(ctx, f.Ask) == nil {
-			pause = reportEvery
-		}
-	}
 }

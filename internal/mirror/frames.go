@@ -50,6 +50,9 @@ type frame struct {
 
 func (f *frame) time() time.Time { return time.UnixMilli(f.Millis).UTC() }
 
+// asked is when its piece was asked for.
+func (f *frame) asked() time.Time { return time.UnixMilli(f.Millis - max(f.TookMillis, 0)).UTC() }
+
 // newFrame fills in the rest of a label, and returns the bytes to write.
 func newFrame(label *pb.Label, wrapped []byte, recipients []age.Recipient) (_ *frame, encoded []byte, _ error) {
 	body := snappy.Encode(nil, wrapped)
@@ -103,7 +106,7 @@ func (f *frame) open(identities []age.Identity) (*pb.Piece, error) {
 	return piece, nil
 }
 
-// Time is how messages give the time of a cut. Given back, it names just that cut.
+// Time is how messages give the time of a cut. Given back, it names just that cut, unless the clock showed it twice.
 func Time(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05.000Z07:00") }
 
 func sameCursor(a, b *pb.Cursor) bool {
@@ -126,6 +129,21 @@ func (f file) frames() iter.Seq2[*frame, error] {
 		defer opened.Close()
 		readFrames(opened, f.path)(yield)
 	}
+}
+
+// label returns that of a file's first frame, or nil if it cannot be read.
+func (f file) label() *pb.Label {
+	opened, err := os.Open(f.path)
+	if err != nil {
+		return nil
+	}
+	defer opened.Close()
+	in := &frameReader{from: bufio.NewReader(opened), path: f.path}
+	in.bytes(len(title))
+	if first := in.head(); in.err == nil {
+		return first.Label
+	}
+	return nil
 }
 
 func readFrames(from io.Reader, path string) iter.Seq2[*frame, error] {
@@ -184,6 +202,17 @@ func (r *frameReader) require(sound bool) bool {
 }
 
 func (r *frameReader) frame() *frame {
+	f := r.head()
+	if r.err != nil {
+		return nil
+	}
+	f.body = r.bytes(int(f.Size))
+	r.require(hasSum(f.body, f.Checksum))
+	return f
+}
+
+// head reads a frame up to its body.
+func (r *frameReader) head() *frame {
 	sizes := r.bytes(8)
 	if r.err != nil {
 		return nil
@@ -194,11 +223,7 @@ func (r *frameReader) frame() *frame {
 	}
 	head, f := r.bytes(int(size)), &frame{Label: new(pb.Label), path: r.path}
 	f.sum = r.bytes(pb.ChecksumSize)
-	if !r.require(hasSum(head, f.sum) && f.UnmarshalVT(head) == nil && f.Size <= largestPiece) {
-		return nil
-	}
-	f.body = r.bytes(int(f.Size))
-	r.require(hasSum(f.body, f.Checksum))
+	r.require(hasSum(head, f.sum) && f.UnmarshalVT(head) == nil && f.Size <= largestPiece)
 	return f
 }
 

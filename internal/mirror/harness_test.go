@@ -88,10 +88,16 @@ func (s *site) ask(_ context.Context, request *pb.Request) (*pb.Response, error)
 		s.tamper(request.GetMirror())
 	}
 	response := s.do(request)
-	if piece, _ := kvapi.UnwrapPiece(response.GetMirror().GetPiece()); piece.GetCut() != nil {
+	if hasCut(response) {
 		s.states[time.Now().UnixMilli()] = s.content()
 	}
 	return response, response.Err()
+}
+
+func hasCut(response *pb.Response) bool {
+	first, _ := kvapi.UnwrapPiece(response.GetMirror().GetPiece())
+	second, _ := kvapi.UnwrapPiece(response.GetMirror().GetChanges())
+	return first.GetCut() != nil || second.GetCut() != nil
 }
 
 func (s *site) do(request *pb.Request) *pb.Response {

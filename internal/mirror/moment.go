@@ -2,11 +2,11 @@ package mirror
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"iter"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -19,8 +19,8 @@ import (
 
 // A Moment is a cut whose files are all there, with the right checksums.
 type Moment struct {
-	// Time is when the mirror got it. No write that was made later is in it.
-	Time         time.Time
+	// It has every write that was confirmed before Asked, and none that was made after Time. Both are by the mirror's clock.
+	Time, Asked  time.Time
 	Epoch, Index uint64
 	Keys         int64
 	// Folder is where its files are.
@@ -32,103 +32,19 @@ type Moment struct {
 	withEndings []*frame
 }
 
+// Stamp names the cut whatever any clock showed: see [ParseStamp].
+func (m *Moment) Stamp() string { return fmt.Sprintf("%d/%d", m.Epoch, m.Index) }
+
+// ParseStamp reads EPOCH/INDEX.
+func ParseStamp(text string) (epoch, index uint64, ok bool) {
+	first, second, _ := strings.Cut(text, "/")
+	epoch, ofFirst := strconv.ParseUint(first, 10, 64)
+	index, ofSecond := strconv.ParseUint(second, 10, 64)
+	return epoch, index, ofFirst == nil && ofSecond == nil
+}
+
 // Unswept reports whether the group was clearing a large deletion away. Its size and its trails then lacked the rest of that.
 func (m *Moment) Unswept() bool { return m.last.Unswept }
-
-// Find returns the last cut by a time, and needs no key. Without a time it returns the last of all, unless a loss lies in
-// the files. It never takes an earlier cut in the place of one that is damaged, but its error names that.
-func Find(dir string, at time.Time) (*Moment, error) {
-	folders, err := listSome(dir)
-	if err != nil {
-		return nil, err
-	}
-	if at.IsZero() && len(folders) > 1 {
-		return nil, whichSide(folders)
-	}
-	chosen := folders[0]
-	for _, f := range folders {
-		if !f.files[0].began.After(at) {
-			chosen = f
-		}
-	}
-	switch moment, err := chosen.find(at); {
-	case err == nil:
-		return moment, nil
-	case moment != nil:
-		return nil, fmt.Errorf("%w\nThe last time before that which can be had is %s", err, Time(moment.Time))
-	case len(folders) > 1:
-		return nil, fmt.Errorf("%w\n%w", err, whichSide(folders))
-	default:
-		return nil, err
-	}
-}
-
-func whichSide(folders []folder) error {
-	var text strings.Builder
-	text.WriteString("the group may have lost data while it was mirrored, so say which side of that you mean:")
-	for i, f := range folders {
-		side := "before the loss"
-		if i == len(folders)-1 {
-			side = "after it"
-		}
-		if moment, _ := f.find(time.Time{}); moment != nil {
-			fmt.Fprintf(&text, "\n  --at %s   %s: %d keys, in epoch %d", Time(moment.Time), side, moment.Keys, moment.Epoch)
-		} else {
-			fmt.Fprintf(&text, "\n  (%s, %s has no whole cut)", side, f.path)
-		}
-	}
-	return errors.New(text.String())
-}
-
-// find returns the best cut that there is, and an error unless that is the one that was asked for.
-func (f folder) find(at time.Time) (_ *Moment, failure error) {
-	bases := f.bases()
-	for _, b := range slices.Backward(bases) {
-		if !at.IsZero() && f.files[b.closes].began.After(at) {
-			continue
-		}
-		moment, err := f.lastCut(b, at)
-		if err == nil && moment == nil {
-			err = damage(f.files[b.opens].path, "the end of its base is missing")
-		}
-		if failure = cmp.Or(failure, err); moment != nil {
-			return moment, failure
-		}
-	}
-	switch {
-	case failure != nil:
-		return nil, failure
-	case len(bases) > 0:
-		return nil, fmt.Errorf("the first time that can be had in %s is %s", f.path, Time(f.files[bases[0].closes].began))
-	case f.files[0].kind != opensBase:
-		return nil, damage(f.files[0].path, "the files before it are missing")
-	}
-	return nil, cmp.Or(missingFromBase(f.files), fmt.Errorf("%s has no whole cut, since its first base was not finished", f.path))
-}
-
-// lastCut reads on from a base.
-func (f folder) lastCut(b base, at time.Time) (moment *Moment, _ error) {
-	files, closed := f.files[b.opens:], false
-	var withEndings []*frame
-	for next, err := range chain(files) {
-		if err != nil {
-			return moment, err
-		}
-		if !at.IsZero() && next.time().After(at) {
-			return moment, nil
-		}
-		if next.HasEndings {
-			withEndings = append(withEndings, next)
-		}
-		if closed = closed || next.path == f.files[b.closes].path; closed && next.Cut {
-			moment = &Moment{next.time(), next.To.GetEpoch(), next.To.GetIndex(), next.Keys, f.path, files, next, withEndings}
-			if moment.Time.Equal(at) {
-				return moment, nil
-			}
-		}
-	}
-	return moment, nil
-}
 
 // pieces yields those from the start of the base to the cut, or ends with an error.
 func (m *Moment) pieces(identities []age.Identity) iter.Seq[opened] {
@@ -242,39 +158,4 @@ func (m *Moment) Verify(identities []age.Identity) (*backup.Verified, error) {
 		return nil, damage(m.Folder, "the cut has %d bytes, and the group had %d", verified.Bytes, verified.DataBytes)
 	}
 	return verified, err
-}
-
-// A Span is a stretch of time in which any cut can be had, or else some damage.
-type Span struct {
-	Folder      string
-	First, Last time.Time
-	// Keys is as of the last cut.
-	Keys   int64
-	Damage error
-}
-
-// Survey reads every file, and needs no key.
-func Survey(dir string) (spans []Span, _ error) {
-	folders, err := listSome(dir)
-	for _, f := range folders {
-		bases, reached := f.bases(), time.Time{}
-		for _, b := range bases {
-			first := f.files[b.closes].began
-			if !first.After(reached) {
-				continue
-			}
-			moment, err := f.lastCut(b, time.Time{})
-			if moment != nil {
-				spans, reached = append(spans, Span{Folder: f.path, First: first, Last: moment.Time, Keys: moment.Keys}), moment.Time
-			}
-			if err != nil {
-				spans = append(spans, Span{Folder: f.path, Damage: err})
-			}
-		}
-		if len(bases) == 0 {
-			_, err := f.find(time.Time{})
-			spans = append(spans, Span{Folder: f.path, Damage: err})
-		}
-	}
-	return spans, err
 }

@@ -79,9 +79,12 @@ func (f *follower) prune(ctx context.Context) error {
 		total += sizeOf(one.files)
 	}
 	for _, one := range folders {
+		if one.mingled {
+			continue
+		}
 		bases, keep := one.bases(), 0
 		for i, b := range bases {
-			if time.Since(one.files[b.closes].began) > f.Keep || i == 0 || total-sizeOf(one.files[:bases[i-1].opens]) > f.MaxBytes {
+			if i == 0 || f.clock.outlived(one.files[b.closes], f.Keep) || total-sizeOf(one.files[:bases[i-1].opens]) > f.MaxBytes {
 				keep = i
 			}
 		}

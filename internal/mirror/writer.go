@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -45,23 +44,6 @@ func claim(dir string) (*os.File, error) {
 		return nil, err
 	}
 	return opened, nil
-}
-
-// resume finds the last sound frame of a folder, and reports whether nothing but a torn one came after it.
-func (w *writer) resume(f folder) (sound bool) {
-	w.folder, w.number, sound = f.path, f.files[len(f.files)-1].number, true
-	for _, one := range slices.Backward(f.files) {
-		for next, err := range one.frames() {
-			if err == nil {
-				w.last, next.body = next, nil
-			}
-			sound = sound && (err == nil || errors.Is(err, errTorn))
-		}
-		if w.last != nil {
-			break
-		}
-	}
-	return sound
 }
 
 // newFolder makes the next file the first of a folder.

@@ -30,6 +30,11 @@ type MirrorRequest struct {
 	// Asks for a part of a base instead of changes. The first has no scan_from.
 	Scan     bool   `protobuf:"varint,2,opt,name=scan,proto3" json:"scan,omitempty"`
 	ScanFrom []byte `protobuf:"bytes,3,opt,name=scan_from,json=scanFrom,proto3" json:"scan_from,omitempty"`
+	// Asks for the changes too, after that part.
+	ThenChanges bool `protobuf:"varint,7,opt,name=then_changes,json=thenChanges,proto3" json:"then_changes,omitempty"`
+	// How large the part and the changes may be, in 64ths of a backup's page. 0 means one page, and eight are the most.
+	ScanRoom    uint32 `protobuf:"varint,8,opt,name=scan_room,json=scanRoom,proto3" json:"scan_room,omitempty"`
+	ChangesRoom uint32 `protobuf:"varint,9,opt,name=changes_room,json=changesRoom,proto3" json:"changes_room,omitempty"`
 	// The index of the reader's last cut, or 0 for whole lists. The rest says what it has of those.
 	Listed             uint64   `protobuf:"varint,4,opt,name=listed,proto3" json:"listed,omitempty"`
 	LeaseSums          []uint32 `protobuf:"fixed32,5,rep,packed,name=lease_sums,json=leaseSums,proto3" json:"lease_sums,omitempty"`
@@ -89,6 +94,27 @@ func (x *MirrorRequest) GetScanFrom() []byte {
 	return nil
 }
 
+func (x *MirrorRequest) GetThenChanges() bool {
+	if x != nil {
+		return x.ThenChanges
+	}
+	return false
+}
+
+func (x *MirrorRequest) GetScanRoom() uint32 {
+	if x != nil {
+		return x.ScanRoom
+	}
+	return 0
+}
+
+func (x *MirrorRequest) GetChangesRoom() uint32 {
+	if x != nil {
+		return x.ChangesRoom
+	}
+	return 0
+}
+
 func (x *MirrorRequest) GetListed() uint64 {
 	if x != nil {
 		return x.Listed
@@ -113,7 +139,9 @@ func (x *MirrorRequest) GetRevocationsVersion() []byte {
 type MirrorResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded Piece and its checksum, which a mirror stores as they are.
-	Piece         []byte `protobuf:"bytes,1,opt,name=piece,proto3" json:"piece,omitempty"`
+	Piece []byte `protobuf:"bytes,1,opt,name=piece,proto3" json:"piece,omitempty"`
+	// For then_changes, the piece after it.
+	Changes       []byte `protobuf:"bytes,2,opt,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -151,6 +179,13 @@ func (*MirrorResponse) Descriptor() ([]byte, []int) {
 func (x *MirrorResponse) GetPiece() []byte {
 	if x != nil {
 		return x.Piece
+	}
+	return nil
+}
+
+func (x *MirrorResponse) GetChanges() []byte {
+	if x != nil {
+		return x.Changes
 	}
 	return nil
 }
@@ -669,10 +704,13 @@ type Label struct {
 	Follows []byte  `protobuf:"bytes,1,opt,name=follows,proto3" json:"follows,omitempty"`
 	From    *Cursor `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	To      *Cursor `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
-	// When the piece arrived, in milliseconds since 1970.
-	Millis int64  `protobuf:"varint,4,opt,name=millis,proto3" json:"millis,omitempty"`
-	Group  uint64 `protobuf:"fixed64,5,opt,name=group,proto3" json:"group,omitempty"`
-	Cut    bool   `protobuf:"varint,6,opt,name=cut,proto3" json:"cut,omitempty"`
+	// When the piece arrived, in milliseconds since 1970, and how long before that it was asked for. The clock may be wrong.
+	Millis     int64 `protobuf:"varint,4,opt,name=millis,proto3" json:"millis,omitempty"`
+	TookMillis int64 `protobuf:"varint,15,opt,name=took_millis,json=tookMillis,proto3" json:"took_millis,omitempty"`
+	// For how long mirrors had run in this directory by then, whatever the clock showed. It is 0 if neither was recorded.
+	RanMillis int64  `protobuf:"varint,16,opt,name=ran_millis,json=ranMillis,proto3" json:"ran_millis,omitempty"`
+	Group     uint64 `protobuf:"fixed64,5,opt,name=group,proto3" json:"group,omitempty"`
+	Cut       bool   `protobuf:"varint,6,opt,name=cut,proto3" json:"cut,omitempty"`
 	// As far as the mirror knew, the chain led back to a whole base.
 	Restorable bool `protobuf:"varint,12,opt,name=restorable,proto3" json:"restorable,omitempty"`
 	// How many keys the group had at the latest cut.
@@ -744,6 +782,20 @@ func (x *Label) GetTo() *Cursor {
 func (x *Label) GetMillis() int64 {
 	if x != nil {
 		return x.Millis
+	}
+	return 0
+}
+
+func (x *Label) GetTookMillis() int64 {
+	if x != nil {
+		return x.TookMillis
+	}
+	return 0
+}
+
+func (x *Label) GetRanMillis() int64 {
+	if x != nil {
+		return x.RanMillis
 	}
 	return 0
 }
@@ -822,17 +874,21 @@ var File_keelhaul_v1_mirror_proto protoreflect.FileDescriptor
 
 const file_keelhaul_v1_mirror_proto_rawDesc = "" +
 	"\n" +
-	"\x18keelhaul/v1/mirror.proto\x12\vkeelhaul.v1\x1a\x17keelhaul/v1/audit.proto\x1a\x18keelhaul/v1/backup.proto\x1a\x16keelhaul/v1/keys.proto\x1a\x1bkeelhaul/v1/producers.proto\"\xd1\x01\n" +
+	"\x18keelhaul/v1/mirror.proto\x12\vkeelhaul.v1\x1a\x17keelhaul/v1/audit.proto\x1a\x18keelhaul/v1/backup.proto\x1a\x16keelhaul/v1/keys.proto\x1a\x1bkeelhaul/v1/producers.proto\"\xb4\x02\n" +
 	"\rMirrorRequest\x12'\n" +
 	"\x04from\x18\x01 \x01(\v2\x13.keelhaul.v1.CursorR\x04from\x12\x12\n" +
 	"\x04scan\x18\x02 \x01(\bR\x04scan\x12\x1b\n" +
-	"\tscan_from\x18\x03 \x01(\fR\bscanFrom\x12\x16\n" +
+	"\tscan_from\x18\x03 \x01(\fR\bscanFrom\x12!\n" +
+	"\fthen_changes\x18\a \x01(\bR\vthenChanges\x12\x1b\n" +
+	"\tscan_room\x18\b \x01(\rR\bscanRoom\x12!\n" +
+	"\fchanges_room\x18\t \x01(\rR\vchangesRoom\x12\x16\n" +
 	"\x06listed\x18\x04 \x01(\x04R\x06listed\x12\x1d\n" +
 	"\n" +
 	"lease_sums\x18\x05 \x03(\aR\tleaseSums\x12/\n" +
-	"\x13revocations_version\x18\x06 \x01(\fR\x12revocationsVersion\"&\n" +
+	"\x13revocations_version\x18\x06 \x01(\fR\x12revocationsVersion\"@\n" +
 	"\x0eMirrorResponse\x12\x14\n" +
-	"\x05piece\x18\x01 \x01(\fR\x05piece\"\x96\x01\n" +
+	"\x05piece\x18\x01 \x01(\fR\x05piece\x12\x18\n" +
+	"\achanges\x18\x02 \x01(\fR\achanges\"\x96\x01\n" +
 	"\x06Cursor\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1a\n" +
@@ -873,12 +929,16 @@ const file_keelhaul_v1_mirror_proto_rawDesc = "" +
 	"\vrevocations\x18\t \x01(\fR\vrevocations\x126\n" +
 	"\aaudited\x18\n" +
 	" \x03(\v2\x1c.keelhaul.v1.AuditSetRequestR\aaudited\x12\x18\n" +
-	"\aunswept\x18\v \x01(\bR\aunswept\"\x97\x03\n" +
+	"\aunswept\x18\v \x01(\bR\aunswept\"\xd7\x03\n" +
 	"\x05Label\x12\x18\n" +
 	"\afollows\x18\x01 \x01(\fR\afollows\x12'\n" +
 	"\x04from\x18\x02 \x01(\v2\x13.keelhaul.v1.CursorR\x04from\x12#\n" +
 	"\x02to\x18\x03 \x01(\v2\x13.keelhaul.v1.CursorR\x02to\x12\x16\n" +
-	"\x06millis\x18\x04 \x01(\x03R\x06millis\x12\x14\n" +
+	"\x06millis\x18\x04 \x01(\x03R\x06millis\x12\x1f\n" +
+	"\vtook_millis\x18\x0f \x01(\x03R\n" +
+	"tookMillis\x12\x1d\n" +
+	"\n" +
+	"ran_millis\x18\x10 \x01(\x03R\tranMillis\x12\x14\n" +
 	"\x05group\x18\x05 \x01(\x06R\x05group\x12\x10\n" +
 	"\x03cut\x18\x06 \x01(\bR\x03cut\x12\x1e\n" +
 	"\n" +

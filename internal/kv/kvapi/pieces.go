@@ -12,6 +12,9 @@ import (
 // LeaseBuckets makes a change among 200,000 leases cost a mirror about as much as the sums that it sends.
 const LeaseBuckets = 1024
 
+// PageRoom is a backup's page, in the units in which a mirror asks for room. MostRoom bounds for how long one piece holds up a replica.
+const PageRoom, MostRoom = 64, 8 * 64
+
 // BucketOf returns a lease's bucket.
 func BucketOf(id int64) uint32 {
 	return uint32(uint64(id) * 0x9e3779b97f4a7c15 >> 32 * LeaseBuckets >> 32)
