@@ -100,7 +100,7 @@ func Follow(ctx context.Context, options Options, figures *Figures) error {
 		return err
 	}
 	defer lock.Close()
-	f := &follower{Options: options, Figures: figures, writer: writer{dir: options.Dir}, next: opensBase, rooms: newRooms()}
+	f := &follower{Options: options, Figures: figures, writer: writer{dir: options.Dir}, next: opensBase, rooms: rooms{fits: kvapi.MostRoom}}
 	if f.clock = (clock{wall: options.wall, started: time.Now()}); options.wall == nil {
 		f.clock.wall = time.Now
 	}
@@ -329,9 +329,7 @@ func scanRequest(from []byte) []byte {
 }
 
 func (f *follower) takeChanges(ctx context.Context, a *arrival, began time.Time) error {
-	if f.behind = a.Cut == nil; a.From == nil || f.next == opensBase && !f.behind {
-		f.rooms.quickest = a.answered.ran - a.asked.ran
-	}
+	f.behind = a.Cut == nil
 	if f.rooms.onChanges(a.answered.ran-a.asked.ran, f.behind); f.behind {
 		f.cutAt = began
 		return f.store(a, goesOn)
@@ -370,6 +368,7 @@ func (f *follower) passCut(summary *pb.Summary) {
 	switch f.next {
 	case opensBase:
 		f.scan, f.scanAt, f.adrift = scanRequest(nil), time.Now(), false
+		f.rooms.onBase()
 	case closesBase:
 		f.restorable, f.baseBytes, f.cutBytes = true, f.cutBytes, 0
 		f.Bases.Add(1)

@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -38,17 +39,20 @@ type site struct {
 	// writes is the most requests that come before each of the mirror's. tamper may change that.
 	writes int
 	tamper func(*pb.MirrorRequest)
-	// states has what the group held at each cut that it gave out, by the time.
-	states map[int64][]string
+	// states has what the group held at each cut that it gave out, by the mirror's time and the index.
+	states map[[2]int64][]string
+	// skew is how far the mirror's clock is ahead.
+	skew atomic.Int64
 }
 
 func newSite(t *testing.T, seed uint64) *site {
 	limits := &kv.Limits{ResponseBytes: 128 << 10} // for pieces of 2 KiB
-	s := &site{t: t, random: rand.New(rand.NewPCG(seed, 0)), writes: 20, states: map[int64][]string{}, stop: func() {}}
+	s := &site{t: t, random: rand.New(rand.NewPCG(seed, 0)), writes: 20, states: map[[2]int64][]string{}, stop: func() {}}
 	s.machine = kv.New(merkle.New(merkle.Options{Key: checksum.NewKey([32]byte{1}), ChunkSize: 512}), limits)
 	s.Options = Options{
 		Dir: t.TempDir(), Ask: s.ask, Group: func() uint64 { return 7 }, Keep: time.Hour, MaxBytes: 1 << 30,
 		Fatal: func(error) bool { return false }, Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		wall: func() time.Time { return time.Now().Add(time.Duration(s.skew.Load())) },
 	}
 	s.do(&pb.Request{Op: &pb.Request_AuditSet{AuditSet: &pb.AuditSetRequest{Prefix: []byte("k1"), KeepMillis: 1 << 40, MaxBytes: 1 << 20}}})
 	s.churn(500)
@@ -89,7 +93,7 @@ func (s *site) ask(_ context.Context, request *pb.Request) (*pb.Response, error)
 	}
 	response := s.do(request)
 	if hasCut(response) {
-		s.states[time.Now().UnixMilli()] = s.content()
+		s.states[[2]int64{s.wall().UnixMilli(), int64(s.machine.Index())}] = s.content()
 	}
 	return response, response.Err()
 }
@@ -196,7 +200,7 @@ func (s *site) read(at time.Time) (time.Time, error) {
 	got := must(contentOf(verified.Final(moment.Pages(s.identities))))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if want := s.states[moment.Time.UnixMilli()]; !slices.Equal(got, want) || !at.IsZero() && moment.Time.After(at) {
+	if want := s.states[[2]int64{moment.Time.UnixMilli(), int64(moment.Index)}]; !slices.Equal(got, want) || !at.IsZero() && moment.Time.After(at) {
 		s.t.Fatalf("asked for %s, the cut of %s has %d items, and the group had %d", Time(at), Time(moment.Time), len(got), len(want))
 	}
 	return moment.Time, nil

@@ -388,7 +388,7 @@ func TestFilesOfFormatOneCanBeRead(t *testing.T) {
 }
 
 func FuzzFrames(f *testing.F) {
-	for _, path := range must(fs.Glob(os.DirFS("testdata"), "*/*/*")) {
+	for _, path := range must(fs.Glob(os.DirFS("testdata"), "format-1/*/*")) {
 		f.Add(must(os.ReadFile("testdata/" + path)))
 	}
 	f.Fuzz(func(_ *testing.T, data []byte) {

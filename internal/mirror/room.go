@@ -27,7 +27,8 @@ type rooms struct {
 	took, quickest time.Duration
 }
 
-func newRooms() rooms { return rooms{fits: kvapi.MostRoom, part: kvapi.PageRoom / 8} }
+// onBase is told after the call that opened one. Its first part is small, since the link may have become thin.
+func (r *rooms) onBase() { r.part, r.quickest = kvapi.PageRoom/8, r.took }
 
 // forChanges is enough for what a busy group writes between two calls, or no piece would reach the present.
 func (r *rooms) forChanges() uint32 {
