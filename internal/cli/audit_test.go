@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
+	_ "time/tzdata"
 )
 
 func TestAudit(t *testing.T) {
@@ -44,6 +46,22 @@ func TestTimesOfAQuestion(t *testing.T) {
 		text := func(millis int64) string { return time.UnixMilli(millis).In(now.Location()).Format("02 15:04:05") }
 		if got := text(from) + " " + text(to); err != nil || got != c[2] {
 			t.Errorf("%q: %s, %v", c, got, err)
+		}
+	}
+}
+
+func TestALocalTimeThatIsRepeatedOrSkippedIsRefused(t *testing.T) {
+	berlin, err := time.LoadLocation("Europe/Berlin")
+	if err != nil {
+		t.Fatal(err)
+	}
+	now := time.Date(2026, 10, 25, 12, 0, 0, 0, berlin)
+	for text, want := range map[string]string{
+		"2026-10-25 02:30": "2026-10-25T00:30:00.000Z for the first, or 2026-10-25T01:30:00.000Z", "02:30": "twice", "2026-03-29 02:30": "skipped",
+		"2026-10-25 03:00": "<nil>", "01:59": "<nil>", "2026-10-25T02:30:00+02:00": "<nil>", "2026-10-25": "<nil>",
+	} {
+		if _, err := parseTime(text, now, now.AddDate(0, 0, -1)); !strings.Contains(fmt.Sprint(err), want) {
+			t.Error(text, err)
 		}
 	}
 }

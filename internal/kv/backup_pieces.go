@@ -115,24 +115,53 @@ func (b *backupReader) readTrails(piece *pb.Piece, room int64) (all bool) {
 	left := b.bytesIn(room)
 	piece.To.Trails, all = nil, true
 	for _, t := range b.audit.trails().Trails {
-		cursor := &pb.TrailCursor{Trail: checksum.OfBytes(t.Prefix)}
+		cursor := b.placeIn(t, piece.From)
 		piece.To.Trails = append(piece.To.Trails, cursor)
-		for _, known := range piece.From.GetTrails() {
-			if known.GetTrail() == cursor.Trail && known.GetRead() <= t.Appended { // otherwise it has been erased, and begun again
-				cursor.Read = max(known.GetRead(), 0)
-			}
-		}
-		if piece.From == nil {
-			cursor.Read = t.Appended // a base has those
-		}
 		b.audit.each(t, cursor.Read+1, func(row auditRow) bool {
 			if all = all && left > 0; all {
-				cursor.Read, left = row.number, left-b.takeRecord(piece, t.Prefix, row)
+				left -= b.takeRecord(piece, t.Prefix, row)
+				passRow(cursor, row)
 			}
 			return all
 		})
 	}
 	return all
+}
+
+func passRow(cursor *pb.TrailCursor, row auditRow) {
+	cursor.Read, cursor.Last, cursor.LatestMillis = row.number, hashOfRow(row), max(cursor.LatestMillis, row.latest)
+}
+
+func hashOfRow(row auditRow) uint64 {
+	return checksum.OfNumbers(checksum.OfBytes(row.key), checksum.OfBytes(row.rest))
+}
+
+// placeIn returns a reader's place in a trail. That is its start, if it has been erased and begun again.
+func (b *backupReader) placeIn(t *pb.AuditTrail, from *pb.Cursor) *pb.TrailCursor {
+	cursor := &pb.TrailCursor{Trail: checksum.OfBytes(t.Prefix)}
+	if known := TrailIn(from, t.Prefix); known != nil {
+		cursor.Read, cursor.Last, cursor.LatestMillis, cursor.Restarts = max(known.Read, 0), known.Last, known.LatestMillis, known.Restarts
+	} else if from == nil {
+		cursor.Read, cursor.LatestMillis = t.Appended, t.DroppedMillis // a base has those
+	}
+	if cursor.Read == 0 {
+		return cursor
+	}
+	first := auditRow{number: t.Appended + 1}
+	b.audit.each(t, cursor.Read, func(row auditRow) bool {
+		first = row
+		return false
+	})
+	switch {
+	case cursor.Read > t.Appended,
+		cursor.Last != 0 && first.number == cursor.Read && hashOfRow(first) != cursor.Last,
+		// If more were dropped, their numbers show the reader a gap.
+		cursor.LatestMillis != 0 && first.number == cursor.Read+1 && t.DroppedMillis > cursor.LatestMillis:
+		return &pb.TrailCursor{Trail: cursor.Trail, Restarts: cursor.Restarts + 1}
+	case first.number == cursor.Read:
+		passRow(cursor, first)
+	}
+	return cursor
 }
 
 // cut looks at every lease and producer, since they have no history, and takes what the reader lacks.

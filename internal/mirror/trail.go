@@ -33,6 +33,9 @@ func (m *Moment) Audit(r *pb.AuditRequest, identities []age.Identity) (records [
 		if next.err != nil {
 			return nil, next.err
 		}
+		if before, after := kvapi.TrailIn(next.From, trail), kvapi.TrailIn(next.To, trail); next.From != nil && after != nil && (before == nil || before.Restarts != after.Restarts) {
+			clear(rows)
+		}
 		for _, found := range next.piece.Records {
 			if !covers(found.Prefix) {
 				continue

@@ -77,6 +77,12 @@ func (r region) run(args ...string) (output string) {
 	return output
 }
 
+// surveyOf lists a mirror's times, whatever damage it has.
+func (r region) surveyOf(files string) string {
+	output, _ := r.try("mirror", "check", files)
+	return output
+}
+
 func (r region) await(what string, done func() error) {
 	r.t.Helper()
 	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
@@ -274,17 +280,20 @@ func TestALostGroupComesBackAsAPrefixOfItsHistory(t *testing.T) {
 	stop()
 	metering.Wait()
 	kill()
+	// The last cut's own time, however long ago that is by now.
+	end := regexp.MustCompile(` to (\S+)\t\d+ keys`).FindAllStringSubmatch(north.surveyOf(files), -1)
+	last := end[len(end)-1][1]
 
 	restore := []string{"restore", files, "--identity", identity, "--json", "--replace", "--at"}
 	south.run("epochs")
-	whole := cutIn(south.run(append(restore, "0s")...)).Backup.Stamp
+	whole := cutIn(south.run(append(restore, last)...)).Backup.Stamp
 	if whole.Before(reached) {
 		t.Errorf("the cut is of %v, but the mirror had reached %v", whole, reached)
 	}
 	target := south.client()
 	h.holdsPrefix(t, target, whole)
 	must(target.Do(t.Context(), client.RenewLease(lease)))
-	if output := south.run("audit", "setpoints/7", "--from", files, "--identity", identity, "--at", "0s"); !strings.Contains(output, `none -> "open"`) {
+	if output := south.run("audit", "setpoints/7", "--from", files, "--identity", identity, "--at", last); !strings.Contains(output, `none -> "open"`) {
 		t.Error("the trail is", output)
 	}
 	south.refuses(north.Dir(), "thief")
@@ -293,14 +302,19 @@ func TestALostGroupComesBackAsAPrefixOfItsHistory(t *testing.T) {
 	flip("*", func(size int) int { return size - 20 })
 	_, before, _ := target.Epochs(t.Context())
 	restore = append([]string{"restore", "--from-group", fmt.Sprintf("%016x", north.ID)}, restore[1:]...)
-	output, err := south.try(append(restore, "0s")...)
+	output, err := south.try(append(restore, last)...)
 	offered := regexp.MustCompile(`can be had is (\S+)`).FindStringSubmatch(output)
 	if _, after, _ := target.Epochs(t.Context()); err != nil && (offered == nil || after != before) {
 		t.Fatalf("from %v to %v: %s", before, after, output)
 	} else if err == nil { // The kill had torn the last frame, which then counts for nothing.
 		t.Log(output)
 	}
-	earlier := cutIn(south.run(append(restore, earlyTime.Format(time.RFC3339Nano))...)).Backup.Stamp
+	at := earlyTime.Format(time.RFC3339Nano)
+	output, _ = south.try("restore", files, "--identity", identity, "--check", "--at", at)
+	if nearest := regexp.MustCompile(`The last before it is that of (\S+Z)`).FindStringSubmatch(output); nearest != nil { // The mirror was held up just then.
+		at = nearest[1]
+	}
+	earlier := cutIn(south.run(append(restore, at)...)).Backup.Stamp
 	if earlier.Before(early) || !earlier.Before(reached) {
 		t.Errorf("the cut is of %v, and not between %v and %v", earlier, early, reached)
 	}

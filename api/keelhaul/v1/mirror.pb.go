@@ -272,8 +272,13 @@ func (x *Cursor) GetTrails() []*TrailCursor {
 type TrailCursor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A hash of the trail's prefix, and the number of the last record that was read.
-	Trail         uint64 `protobuf:"fixed64,1,opt,name=trail,proto3" json:"trail,omitempty"`
-	Read          int64  `protobuf:"varint,2,opt,name=read,proto3" json:"read,omitempty"`
+	Trail uint64 `protobuf:"fixed64,1,opt,name=trail,proto3" json:"trail,omitempty"`
+	Read  int64  `protobuf:"varint,2,opt,name=read,proto3" json:"read,omitempty"`
+	// A hash of that record, and the latest time of any that was read. They tell a trail from one that has taken its place.
+	Last         uint64 `protobuf:"fixed64,3,opt,name=last,proto3" json:"last,omitempty"`
+	LatestMillis int64  `protobuf:"varint,4,opt,name=latest_millis,json=latestMillis,proto3" json:"latest_millis,omitempty"`
+	// Rises when one has.
+	Restarts      int64 `protobuf:"varint,5,opt,name=restarts,proto3" json:"restarts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -318,6 +323,27 @@ func (x *TrailCursor) GetTrail() uint64 {
 func (x *TrailCursor) GetRead() int64 {
 	if x != nil {
 		return x.Read
+	}
+	return 0
+}
+
+func (x *TrailCursor) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *TrailCursor) GetLatestMillis() int64 {
+	if x != nil {
+		return x.LatestMillis
+	}
+	return 0
+}
+
+func (x *TrailCursor) GetRestarts() int64 {
+	if x != nil {
+		return x.Restarts
 	}
 	return 0
 }
@@ -894,10 +920,13 @@ const file_keelhaul_v1_mirror_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x03R\brevision\x12\x12\n" +
 	"\x04step\x18\x04 \x01(\x03R\x04step\x120\n" +
-	"\x06trails\x18\x05 \x03(\v2\x18.keelhaul.v1.TrailCursorR\x06trails\"7\n" +
+	"\x06trails\x18\x05 \x03(\v2\x18.keelhaul.v1.TrailCursorR\x06trails\"\x8c\x01\n" +
 	"\vTrailCursor\x12\x14\n" +
 	"\x05trail\x18\x01 \x01(\x06R\x05trail\x12\x12\n" +
-	"\x04read\x18\x02 \x01(\x03R\x04read\"\xcf\x02\n" +
+	"\x04read\x18\x02 \x01(\x03R\x04read\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\x06R\x04last\x12#\n" +
+	"\rlatest_millis\x18\x04 \x01(\x03R\flatestMillis\x12\x1a\n" +
+	"\brestarts\x18\x05 \x01(\x03R\brestarts\"\xcf\x02\n" +
 	"\x05Piece\x12'\n" +
 	"\x04from\x18\x01 \x01(\v2\x13.keelhaul.v1.CursorR\x04from\x12#\n" +
 	"\x02to\x18\x02 \x01(\v2\x13.keelhaul.v1.CursorR\x02to\x12'\n" +

@@ -30,6 +30,17 @@ func ProducerSum(p *pb.SavedProducer) uint64 {
 	return checksum.OfNumbers(checksum.OfBytes(p.Name), p.Sequence, p.Owner, checksum.OfBytes(p.RequestChecksum), checksum.OfBytes(p.Response))
 }
 
+// TrailIn returns a cursor's place in the trail of a prefix, or nil.
+func TrailIn(c *pb.Cursor, prefix []byte) *pb.TrailCursor {
+	hash := checksum.OfBytes(prefix)
+	for _, t := range c.GetTrails() {
+		if t.GetTrail() == hash {
+			return t
+		}
+	}
+	return nil
+}
+
 // WrapPiece encodes a piece, and adds its checksum.
 func WrapPiece(piece *pb.Piece) []byte {
 	size := piece.SizeVT()
