@@ -50,6 +50,11 @@ type Config struct {
 	// Timeout ends a call whose context has no deadline. The default is 30 s.
 	Timeout time.Duration
 
+	// Patient makes a call wait out an overload until its time is up, with pauses of at most a quarter of a second.
+	// It is off because a fleet that did so would keep the overload going. Set it in an operator's tool, of which
+	// few run at once. See journal/bugs/commands-gave-up-in-a-short-overload.md.
+	Patient bool
+
 	// HedgeAfter is the least time that a call waits for one replica before it
 	// tries another as well. It waits three times as long as the group usually
 	// takes if that is more, and 300 ms until it knows. The default is 25 ms.

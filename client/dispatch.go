@@ -221,6 +221,8 @@ func (c *Client) giveUp(call *call, why error) {
 	final := why == ErrClosed || why == ErrRevoked
 	if refusal := c.replicas.shutOut(time.Now()); refusal != nil && errors.Is(why, context.DeadlineExceeded) {
 		why, final = fmt.Errorf("%w (%w)", refusal, why), true
+	} else if c.metOverload(call) && errors.Is(why, context.DeadlineExceeded) {
+		why = fmt.Errorf("%w: %w", overloadError{}, why)
 	}
 	if trouble := c.troubleOf(call); trouble != nil && !final {
 		why = fmt.Errorf("%w (last from %w)", why, trouble)

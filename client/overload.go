@@ -15,6 +15,17 @@ type insistent struct{}
 
 func insist(ctx context.Context) context.Context { return context.WithValue(ctx, insistent{}, true) }
 
+// overloadError is the ErrBusy that is the group's doing.
+type overloadError struct{}
+
+func (overloadError) Error() string { return "it is overloaded" }
+func (overloadError) Unwrap() error { return ErrBusy }
+
+// metOverload reports whether an overload has refused a call, or the session that it waits for.
+func (c *Client) metOverload(call *call) bool {
+	return call.overloads > 0 || call.write && c.session.opening != nil && c.session.opening.overloads > 0
+}
+
 // A replica that has answered within lately is at work.
 const lately = time.Second
 
@@ -54,9 +65,12 @@ func (c *Client) overloaded(a *attempt, trouble error, now time.Time) {
 	switch {
 	case call.renewal: // It must have several more tries before its lease ends.
 		pause = min(2*pause, max(call.end().Sub(now)/4, longestSleep))
-	case !call.expendable || call.ctx.Value(insistent{}) != nil:
+	case call.ctx.Value(insistent{}) != nil:
+	case c.config.Patient: // A restore ends if the group has no step of it for 20 s.
+		pause = backoff(call.overloads, 20*time.Millisecond, 250*time.Millisecond)
+	case !call.expendable:
 	case c.owedAnswers > (spareRetries-1)*answersPerRetry:
-		c.giveUp(call, ErrBusy)
+		c.giveUp(call, overloadError{})
 		return
 	default:
 		c.owedAnswers += answersPerRetry

@@ -107,3 +107,23 @@ func TestALeaseAndAPlaceInAQueueOutlastAnOverload(t *testing.T) {
 		}
 	})
 }
+
+func TestAPatientClientWaitsOutAnOverload(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, g *nativetest.Group) {
+		c := connect(t, g)
+		c.config.Patient = true
+		g.Set(faults{Overload: 1})
+		for _, op := range []Op{Get("n"), Add("n", 1)} {
+			began := time.Now()
+			if _, err := c.Do(t.Context(), op); !errors.Is(err, ErrBusy) || !errors.Is(err, ErrUnavailable) || time.Since(began) < c.config.Timeout {
+				t.Errorf("after %v: %v", time.Since(began), err)
+			}
+		}
+		g.Set(faults{Overload: 0.8})
+		for want := range int64(100) {
+			if got := do(t, c, Add("n", 1)).Counter; got != want+1 {
+				t.Fatal(got, want)
+			}
+		}
+	})
+}

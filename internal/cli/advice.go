@@ -31,12 +31,17 @@ func (a advised) Error() string {
 	return strings.TrimSpace(strings.ReplaceAll(a.error.Error(), "keelhaul: ", "") + "\n" + a.advice)
 }
 
+// partlyDone is the error of a command that may have made some of its writes. It says itself how to go on.
+type partlyDone struct{ error }
+
+func (p partlyDone) Unwrap() error { return p.error }
+
 func adviceFor(err error) string {
 	if errors.Is(err, backup.ErrUnfinished) {
 		return `Run it again, with --replace. Left alone, the group opens a new epoch in 20 s on its old keys; see "keelhaul epochs".`
 	}
-	if errors.Is(err, backup.ErrUnconfirmed) {
-		return "" // What is true of the request that failed is not true of the restore.
+	if _, partly := errors.AsType[partlyDone](err); partly || errors.Is(err, backup.ErrUnconfirmed) {
+		return "" // What is true of the request that failed is not true of the command.
 	}
 	if _, unknown := errors.AsType[*client.UnknownOutcomeError](err); unknown {
 		if _, safe := errors.AsType[repeatable](err); safe {
@@ -58,6 +63,7 @@ func adviceFor(err error) string {
 		{context.Canceled, ""},
 		{backup.ErrDamaged, "Nothing was changed. Use another copy, or an earlier backup."},
 		{mirror.ErrDamaged, `Nothing was changed. Use another copy of the files, or an earlier time with --at; "keelhaul mirror check" lists the times.`},
+		{client.ErrBusy, `Nothing was changed. Give a longer --timeout to wait the overload out; "keelhaul top" shows the load.`},
 		{client.ErrUnavailable, `Nothing was changed. Check --endpoints and the TLS flags, and look at the group with "keelhaul status"; "keelhaul up" starts a local one.`},
 		{client.ErrCertificate, "Nothing was changed. Check --cacert, --cert and --key, the endpoints' host names, and this machine's clock."},
 		{client.ErrOtherGroup, "Nothing was changed. Give the endpoints of one group, and check --group or $KEELHAUL_GROUP. If it has been rebuilt, run the command again."},

@@ -13,3 +13,9 @@ func TestAnUnconfirmedRestoreIsNotSaidToHaveChangedNothing(t *testing.T) {
 		t.Error(advice)
 	}
 }
+
+func TestACommandThatHasWrittenIsNotSaidToHaveChangedNothing(t *testing.T) {
+	if advice := adviceFor(partlyDone{client.ErrUnavailable}); advice != "" {
+		t.Error(advice)
+	}
+}

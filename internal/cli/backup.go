@@ -58,9 +58,9 @@ cannot be read back, so heed the exit status.`,
 			ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
 		}
 		defer stop()
-		summary, err := r.save(ctx, r.args[0], r.withBar("reading", state.GetStatus().GetKeys(), backup.Of(r.Group(), backup.Take(ctx, r.Ask))), recipients)
+		summary, err := r.save(ctx, r.args[0], r.withBar("reading", state.GetStatus().GetKeys(), backup.Of(r.Group(), backup.TakeWithin(ctx, r.Ask, r.timeout))), recipients)
 		if errors.Is(err, client.ErrCompacted) {
-			return errors.New(`the backup fell behind the group's history, or a new epoch began; try again, over a faster link or with a larger "history"`)
+			return errors.New(`the backup fell behind the group's history, or a new epoch began; try again, with a longer --timeout, a faster link or a larger "history"`)
 		}
 		if err != nil {
 			return err

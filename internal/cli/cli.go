@@ -51,7 +51,7 @@ func connected(command *cobra.Command, action func(*run) error) *cobra.Command {
 	flags.StringVar(&r.cacert, "cacert", os.Getenv("KEELHAUL_CACERT"), "use TLS, and trust this authority's certificate ($KEELHAUL_CACERT)")
 	flags.StringVar(&r.cert, "cert", os.Getenv("KEELHAUL_CERT"), "the client's certificate ($KEELHAUL_CERT)")
 	flags.StringVar(&r.key, "key", os.Getenv("KEELHAUL_KEY"), "the client's private key ($KEELHAUL_KEY)")
-	flags.DurationVar(&r.timeout, "timeout", 5*time.Second, "how long to wait for each answer")
+	flags.DurationVar(&r.timeout, "timeout", 5*time.Second, "how long to wait for each answer, in an overload too")
 	flags.BoolVar(&r.json, "json", false, "print JSON, an object to a line")
 
 	command.ValidArgsFunction = cobra.NoFileCompletions
@@ -77,7 +77,7 @@ func connected(command *cobra.Command, action func(*run) error) *cobra.Command {
 }
 
 func (r *run) connect() (err error) {
-	config := client.Config{Endpoints: r.endpoints, Group: r.group, Timeout: r.timeout}
+	config := client.Config{Endpoints: r.endpoints, Group: r.group, Timeout: r.timeout, Patient: true}
 	if len(config.Endpoints) == 0 {
 		config.Endpoints = defaultEndpoints()
 	}

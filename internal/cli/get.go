@@ -15,6 +15,8 @@ type getOptions struct {
 	prefix, keysOnly, count bool
 	limit                   int
 	at                      uint64
+	// outlastHistory goes on at the present if the index has been compacted, for a caller that guards each key by itself.
+	outlastHistory bool
 }
 
 func getCommand() *cobra.Command {
@@ -78,6 +80,9 @@ func (o *getOptions) each(r *run, span client.Span, visit func(client.Entry, cli
 		page, err := r.Do(r.ctx, op)
 		if errors.Is(err, client.ErrTooMuchWork) && size > 1 {
 			size /= 10
+			continue
+		} else if errors.Is(err, client.ErrCompacted) && o.outlastHistory && at != 0 {
+			at = 0
 			continue
 		} else if err != nil {
 			return err

@@ -39,7 +39,7 @@ type presentKey struct {
 
 func (p prefixRestore) run(r *run, pages backup.Pages, verified *backup.Verified, allowed consent) error {
 	present := map[string]presentKey{}
-	err := new(getOptions).each(r, client.Prefix(p.prefix), func(entry client.Entry, _ client.Stamp) error {
+	err := (&getOptions{outlastHistory: true}).each(r, client.Prefix(p.prefix), func(entry client.Entry, _ client.Stamp) error {
 		present[entry.Key] = presentKey{sha256.Sum256(entry.Value), len(entry.Value), entry.Lease, entry.Modified, isNumber(entry.Value)}
 		return nil
 	})
@@ -98,7 +98,7 @@ func (p prefixRestore) run(r *run, pages backup.Pages, verified *backup.Verified
 		err = write(false)
 	}
 	if err != nil {
-		return fmt.Errorf("%w\nAt least %d of %d keys were restored. Run it again for the rest", err, writer.written, created+changed+deleted)
+		return partlyDone{fmt.Errorf("%w\nAt least %d of %d keys were restored. Run it again for the rest", err, writer.written, created+changed+deleted)}
 	}
 	return r.print(counts, "created %d keys, changed %d and deleted %d%s", created, changed, deleted, left)
 }

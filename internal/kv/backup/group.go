@@ -16,18 +16,22 @@ import (
 // Ask puts a request to a group. An error in the response is its error.
 type Ask func(context.Context, *pb.Request) (*pb.Response, error)
 
-// maxRestarts bounds how often a backup begins again. The file keeps what each try had read.
-const maxRestarts = 2
+// leastRestarts is how often a backup begins again, however long that takes. The file keeps what each try had read.
+const leastRestarts = 2
 
 // Take reads a backup from a group, which goes on serving. If a compaction takes the changes
 // that it needs, it begins again. A new epoch ends it, since that may have lost data.
-func Take(ctx context.Context, ask Ask) Pages {
+func Take(ctx context.Context, ask Ask) Pages { return TakeWithin(ctx, ask, 0) }
+
+// TakeWithin is Take, and goes on beginning again until so long after the first time.
+func TakeWithin(ctx context.Context, ask Ask, patience time.Duration) Pages {
 	return func(yield func(*pb.Page, error) bool) {
 		// The next request waits for as long as a page takes to send, so it has a checksum.
 		wrap := func(next *pb.BackupRequest) []byte {
 			return pb.WrapRequest(&pb.Request{Op: &pb.Request_Backup{Backup: next}})
 		}
 		var epoch uint64
+		var overtaken time.Time
 		restarts := 0
 		for wrapped, more := wrap(new(pb.BackupRequest)), true; more; {
 			var response *pb.Response
@@ -38,9 +42,9 @@ func Take(ctx context.Context, ask Ask) Pages {
 			page, next := response.GetBackup().GetPage(), response.GetBackup().GetNext()
 			if err == nil {
 				epoch = cmp.Or(epoch, response.GetHeader().GetEpoch())
-			} else if response.GetError() == pb.Error_ERROR_COMPACTED && response.GetHeader().GetEpoch() == epoch && restarts < maxRestarts {
+			} else if response.GetError() == pb.Error_ERROR_COMPACTED && response.GetHeader().GetEpoch() == epoch && (restarts < leastRestarts || time.Since(overtaken) < patience) {
 				page, next, err = &pb.Page{Afresh: true}, new(pb.BackupRequest), nil
-				restarts++
+				overtaken, restarts = cmp.Or(overtaken, time.Now()), restarts+1
 			}
 			if summary := page.GetSummary(); summary != nil {
 				summary.Taken = time.Now().Unix()

@@ -145,3 +145,27 @@ func TestRestoreWaitsForALargeStateToBePutInPlace(t *testing.T) {
 		}
 	})
 }
+
+func TestABackupBeginsAgainUntilItsTimeIsUp(t *testing.T) {
+	for spell, want := range map[time.Duration]error{50 * time.Second: nil, time.Hour: pb.Error_ERROR_COMPACTED} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			ask := func(_ context.Context, request *pb.Request) (*pb.Response, error) {
+				header, backup := &pb.Header{Epoch: 1}, &pb.BackupResponse{Page: new(pb.Page)}
+				if time.Sleep(time.Second); len(request.GetBackup().Key) == 0 {
+					backup.Next = &pb.BackupRequest{Key: []byte("b")}
+				} else if time.Since(began) < spell {
+					return &pb.Response{Header: header, Error: pb.Error_ERROR_COMPACTED}, pb.Error_ERROR_COMPACTED
+				}
+				return &pb.Response{Header: header, Result: &pb.Response_Backup{Backup: backup}}, nil
+			}
+			var err error
+			for _, err = range TakeWithin(t.Context(), ask, time.Minute) {
+				continue
+			}
+			if !errors.Is(err, want) || time.Since(began) > 70*time.Second {
+				t.Errorf("overtaken for %v: %v after %v", spell, err, time.Since(began))
+			}
+		})
+	}
+}
