@@ -14,10 +14,14 @@ A call whose time ends after such refusals says "it is overloaded". The same mis
 - `restore --prefix` and `revert` failed if the index at which they listed the prefix was compacted. They guard each key by itself, so they now go on at the present.
 - `restore --prefix` ended with "Nothing was changed" after it had changed keys.
 
+A restore of 2 GB on cheap machines had shown two more ways to give up too soon, both in `Spread`. An election broke every lane, and none was used again, so all pages then went through one replica's link.
+A lane now only rests. And a page that was sent to a lagging replica waited there until the restore had ended, since a client sends no copy of a large call. It is now asked again.
+
 **A wrong guess.** The first plan was to use the pauses of a lock's waiter, 0.5 to 4 s. But a restore ends after 20 s without a step. That is about eight tries, and with 82% refused, one step in five would fail them all.
 The pauses are 20 to 250 ms.
 
-**Tests.** `TestCommandsWaitOutAnOverload`, `TestACommandWhoseTimeIsUpNamesTheOverload`, `TestAPatientClientWaitsOutAnOverload`, `TestABackupBeginsAgainUntilItsTimeIsUp`.
+**Tests.** `TestCommandsWaitOutAnOverload`, `TestACommandWhoseTimeIsUpNamesTheOverload`, `TestAPatientClientWaitsOutAnOverload`, `TestABackupBeginsAgainUntilItsTimeIsUp`,
+and two cases of `TestASpreadRestoreFillsEveryLinkAndOutlastsDeadReplicas`.
 
 **Cost.** A command sends about five calls a second to a group that refuses them all. The file of a backup keeps what each try had read, so it can grow by what the link carries in one `--timeout`.
 

@@ -18,13 +18,15 @@ const (
 	quickStep, slowStep = 1500 * time.Millisecond, 2200 * time.Millisecond
 	// laneTimeout is far below the time in which a group gives a restore up.
 	laneTimeout = 5 * time.Second
+	mostBreaks  = 6
 )
 
 // Spread returns an Ask for a restore whose pages have each key once, as those of [Verified.Final] do, so that their order is free.
 // It may answer a page before the group has, and give its error to a later request. Any other request waits for all pages.
-// Each lane reaches one replica. A page that a lane fails to carry is asked of the group, and the lane is not used again.
+// Each lane reaches one replica. A page that a lane fails to carry is asked of the group, and the lane rests, each time for twice
+// as long. An election breaks every lane at once, so none is given up for good.
 func Spread(group Ask, lanes []Ask) Ask {
-	s := &spreader{group: group, width: 1, done: make(chan carried, stepsPerLane*len(lanes)+1)}
+	s := &spreader{group: group, last: carried{size: firstStepBytes, took: stepTime}, width: 1, done: make(chan carried, stepsPerLane*len(lanes)+1)}
 	for _, ask := range lanes {
 		s.lanes = append(s.lanes, &lane{ask: ask})
 	}
@@ -37,12 +39,20 @@ type spreader struct {
 	lanes           []*lane
 	width, inFlight int
 	done            chan carried
-	err             error
+	// last is the latest page of some size that arrived at its first try.
+	last carried
+	err  error
 }
 
 type lane struct {
-	ask      Ask
-	inFlight int
+	ask              Ask
+	inFlight, breaks int
+	restsUntil       time.Time
+}
+
+func (s *spreader) usable() []*lane {
+	now := time.Now()
+	return slices.DeleteFunc(slices.Clone(s.lanes), func(l *lane) bool { return l.restsUntil.After(now) })
 }
 
 // carried is what became of a page.
@@ -74,19 +84,21 @@ func (s *spreader) ask(ctx context.Context, request *pb.Request) (*pb.Response, 
 
 func (s *spreader) send(ctx context.Context, request *pb.Request) {
 	c := carried{size: request.SizeVT()}
-	if s.inFlight++; s.width > 1 && len(s.lanes) > 0 {
-		c.lane = slices.MinFunc(s.lanes, func(a, b *lane) int { return a.inFlight - b.inFlight })
+	// A client sends no copy of a large call, so a replica that lags would hold it until the restore has ended. A thin link
+	// must not pass for that, so the group's first try has four times as long as such a page should take.
+	first, patience := s.group, max(laneTimeout, 4*s.last.took*time.Duration(1+c.size/max(s.last.size, firstStepBytes)))
+	if lanes := s.usable(); s.width > 1 && len(lanes) > 0 {
+		c.lane = slices.MinFunc(lanes, func(a, b *lane) int { return a.inFlight - b.inFlight })
 		c.lane.inFlight++
+		first, patience = c.lane.ask, laneTimeout
 	}
+	s.inFlight++
 	go func() {
 		began := time.Now()
-		if c.lane != nil {
-			brief, cancel := context.WithTimeout(ctx, laneTimeout)
-			_, err := c.lane.ask(brief, &pb.Request{Op: request.Op})
-			cancel()
-			c.broken = err != nil
-		}
-		if c.lane == nil || c.broken { // To stage a page twice does no harm.
+		brief, cancel := context.WithTimeout(ctx, patience)
+		_, err := first(brief, &pb.Request{Op: request.Op})
+		cancel()
+		if c.broken = err != nil; c.broken { // To stage a page twice does no harm.
 			_, c.err = s.group(ctx, &pb.Request{Op: request.Op})
 		}
 		c.took = time.Since(began)
@@ -104,14 +116,17 @@ func (s *spreader) await(room func() bool) {
 		if c.lane != nil {
 			c.lane.inFlight--
 		}
-		if c.broken {
-			s.lanes = slices.DeleteFunc(s.lanes, func(l *lane) bool { return l == c.lane })
+		if !c.broken && c.size >= firstStepBytes/2 { // A smaller one says nothing of the link.
+			s.last = c
+		} else if l := c.lane; c.broken && l != nil && !l.restsUntil.After(time.Now()) {
+			l.breaks = min(l.breaks+1, mostBreaks)
+			l.restsUntil = time.Now().Add(laneTimeout << l.breaks)
 		}
 		if c.took > slowStep {
 			s.width--
 		} else if c.took < quickStep && c.size >= largeStep {
 			s.width++
 		}
-		s.width = max(min(s.width, stepsPerLane*len(s.lanes)), 1)
+		s.width = max(min(s.width, stepsPerLane*len(s.usable())), 1)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -36,6 +37,8 @@ func TestASpreadRestoreFillsEveryLinkAndOutlastsDeadReplicas(t *testing.T) {
 	const megabit, pages, keysPerPage = 125_000, 300, 10
 	for name, c := range map[string]struct {
 		own, dead, refused int
+		// No replica answers for a while in an election. A lagging one holds the first page for ever.
+		election, lagging bool
 		// within is in times the state's time on the slower of the two kinds of link.
 		within float64
 	}{
@@ -43,17 +46,28 @@ func TestASpreadRestoreFillsEveryLinkAndOutlastsDeadReplicas(t *testing.T) {
 		"four dead":       {own: 1000 * megabit, dead: 4, within: 2.5},
 		"a thin own link": {own: 2 * megabit, within: 1.3},
 		"a slow own link": {own: 10 * megabit, within: 1.3},
+		"an election":     {own: 1000 * megabit, election: true, within: 2},
+		"a lagging home":  {own: 1000 * megabit, lagging: true, within: 1.6},
 		"a refused page":  {own: 1000 * megabit, refused: pages * keysPerPage},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var mutex sync.Mutex
 			own, staged, record, lastStep := &link{speed: c.own}, map[string]bool{}, new(pb.Restore), time.Now()
 			var lanes []Ask
+			var held atomic.Bool
+			elected := time.Now().Add(11 * time.Second)
 			for seat := range 9 {
 				toPeers := &link{speed: 100 * megabit}
 				lanes = append(lanes, func(ctx context.Context, request *pb.Request) (*pb.Response, error) {
-					if seat >= 9-c.dead {
-						<-ctx.Done()
+					if seat >= 9-c.dead || c.lagging && request.GetRestore().GetPage() != nil && !held.Swap(true) {
+						select {
+						case <-ctx.Done():
+						case <-time.After(time.Minute):
+							return nil, context.DeadlineExceeded
+						}
+					}
+					if left := time.Until(elected); c.election && left < 7*time.Second {
+						time.Sleep(left)
 					}
 					time.Sleep(30 * time.Millisecond)
 					if ctx.Err() != nil || own.carry(ctx, request.SizeVT()) != nil || toPeers.carry(ctx, 8*request.SizeVT()) != nil {
@@ -78,6 +92,9 @@ func TestASpreadRestoreFillsEveryLinkAndOutlastsDeadReplicas(t *testing.T) {
 			}
 			began, value := time.Now(), make([]byte, 100_000)
 			_, err := Restore(t.Context(), Spread(lanes[0], lanes), new(pb.Summary), func(yield func(*pb.Page, error) bool) {
+				if c.lagging && !yield(new(pb.Page), nil) {
+					return
+				}
 				for i := range pages {
 					page := new(pb.Page)
 					for j := range keysPerPage {
