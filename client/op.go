@@ -23,7 +23,7 @@ type Op struct {
 	once            *Producer
 	fence           *Condition
 
-	keysOnly, countOnly, descending, previous, terse bool
+	keysOnly, countOnly, descending, previous, terse, counted bool
 }
 
 type opKind uint8
@@ -146,6 +146,19 @@ func If(conditions ...Condition) Op {
 
 // Txn is a transaction without conditions.
 func Txn(ops ...Op) Op { return If().Then(ops...) }
+
+// IfModified makes a [Put] a [CompareAndSwap] whose failure gives the key without its value. That is the request of
+// the other clients and the command line, so any of them can repeat a producer's.
+func (op Op) IfModified(index uint64) Op {
+	if op.kind != opPut {
+		return op
+	}
+	read := Get(op.span.start).KeysOnly()
+	read.counted = true
+	guarded := If(Modified(op.span, Equal, index)).Then(op).Else(read)
+	guarded.once = op.once
+	return guarded
+}
 
 // PutMany writes some keys and deletes others, from 1 to 1,000 in all, at one index. It is a transaction that gives no
 // [Result.Results], so that [Op.Once] suits it at any length.

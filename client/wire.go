@@ -99,7 +99,7 @@ func (op *Op) rangeRequest() *pb.RangeRequest {
 	request := &pb.RangeRequest{
 		Key: []byte(op.span.start), RangeEnd: []byte(op.span.end),
 		Limit: op.limit, Revision: op.revision,
-		KeysOnly: op.keysOnly, CountOnly: op.countOnly, SkipCount: !op.countOnly,
+		KeysOnly: op.keysOnly, CountOnly: op.countOnly, SkipCount: !op.countOnly && !op.counted,
 	}
 	if op.descending {
 		request.SortOrder = pb.SortOrder_SORT_ORDER_DESCEND

@@ -56,7 +56,7 @@ func (o *putOptions) put(r *run) error {
 	// These are the HTTP API's requests, so that either can repeat a producer's write.
 	op, guarded := client.Put(key, value).WithLease(lease), r.command.Flags().Changed("if-modified")
 	if guarded {
-		op = client.If(client.Modified(client.Key(key), client.Equal, o.modified)).Then(op).Else(client.Get(key).KeysOnly())
+		op = op.IfModified(o.modified)
 	}
 	result, err := o.once.do(r, op)
 	switch {

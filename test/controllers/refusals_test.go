@@ -184,6 +184,10 @@ func TestTheCommandRepeatsAClientsNumberedWrite(t *testing.T) {
 	play(t, func(s *scene, c *driver) {
 		c.want("put k v 1", "ok", "ok duplicate")
 		s.keelhaul("put", "k", "v", "--producer", "rtu", "--sequence", "1")
+		if s.language != "go" { // whose CompareAndSwap also asks for the value
+			c.want("swap owner me 0 2", "ok")
+			s.keelhaul("put", "owner", "me", "--if-modified", "0", "--producer", "rtu", "--sequence", "2")
+		}
 	})
 }
 
