@@ -16,7 +16,8 @@ import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
 
-// Config says how to reach one group. Only Endpoints is required.
+// Config says how to reach one group. Only the endpoints are required. Each of Endpoints, MembersFile, Group and TLS
+// that is left out comes from its own variable: see [ConfigFromEnvironment].
 type Config struct {
 	// Endpoints are the replicas' client addresses, as host:port or as URLs.
 	// List them all: the client fails over among these. Once the group's members
@@ -46,6 +47,10 @@ type Config struct {
 	// TLS secures the connections; see [LoadTLS]. If it is nil they are plain
 	// text, unless an endpoint begins with https://.
 	TLS *tls.Config
+
+	// NoEnvironment ignores those variables. It is off so that they keep any program from a wrong group and from plain
+	// text. Set it in a program that uses several groups. See journal/bugs/clients-ignored-their-variables.md.
+	NoEnvironment bool
 
 	// Timeout ends a call whose context has no deadline. The default is 30 s.
 	Timeout time.Duration
@@ -121,6 +126,10 @@ func New(config Config) (*Client, error) {
 	if config.Heartbeat != 0 && (config.Heartbeat < time.Second || config.Heartbeat > time.Minute) {
 		return nil, errors.New("keelhaul: Heartbeat must be from a second to a minute")
 	}
+	if err := config.fillFromEnvironment(); err != nil {
+		return nil, err
+	}
+	config.MembersFile = absolute(config.MembersFile)
 	config.Timeout = cmp.Or(config.Timeout, 30*time.Second)
 	config.HedgeAfter = cmp.Or(config.HedgeAfter, 25*time.Millisecond)
 	config.MaxInFlight = cmp.Or(config.MaxInFlight, 16384)

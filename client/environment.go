@@ -1,22 +1,34 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"os"
 )
 
-// ConfigFromEnvironment reads the variables that the command line reads: $KEELHAUL_ENDPOINTS, $KEELHAUL_GROUP,
-// and for TLS $KEELHAUL_CACERT, $KEELHAUL_CERT and $KEELHAUL_KEY. It also reads $KEELHAUL_MEMBERS_FILE.
+// ConfigFromEnvironment returns what [New] makes of an empty Config: $KEELHAUL_ENDPOINTS, $KEELHAUL_GROUP,
+// $KEELHAUL_MEMBERS_FILE, and for TLS $KEELHAUL_CACERT, $KEELHAUL_CERT and $KEELHAUL_KEY.
 func ConfigFromEnvironment() (config Config, err error) {
-	endpoints := os.Getenv("KEELHAUL_ENDPOINTS")
-	if endpoints == "" {
+	if os.Getenv("KEELHAUL_ENDPOINTS") == "" {
 		return config, errors.New("keelhaul: KEELHAUL_ENDPOINTS is not set")
 	}
-	config.Endpoints, config.Group = SplitEndpoints(endpoints), os.Getenv("KEELHAUL_GROUP")
-	config.MembersFile = os.Getenv("KEELHAUL_MEMBERS_FILE")
+	err = config.fillFromEnvironment()
+	return config, err
+}
+
+// fillFromEnvironment lets each setting fall back on its own variable.
+func (config *Config) fillFromEnvironment() (err error) {
+	if config.NoEnvironment {
+		return nil
+	}
+	if config.Endpoints == nil {
+		config.Endpoints = SplitEndpoints(os.Getenv("KEELHAUL_ENDPOINTS"))
+	}
+	config.Group = cmp.Or(config.Group, os.Getenv("KEELHAUL_GROUP"))
+	config.MembersFile = cmp.Or(config.MembersFile, os.Getenv("KEELHAUL_MEMBERS_FILE"))
 	authority, certificate, key := os.Getenv("KEELHAUL_CACERT"), os.Getenv("KEELHAUL_CERT"), os.Getenv("KEELHAUL_KEY")
-	if authority+certificate+key != "" {
+	if config.TLS == nil && authority+certificate+key != "" {
 		config.TLS, err = LoadTLS(authority, certificate, key)
 	}
-	return config, err
+	return err
 }

@@ -83,6 +83,7 @@ func (c *Client) Follow(ctx context.Context, key string, options FollowOptions) 
 	if options.OnError == nil {
 		options.OnError = func(err error) { slog.Warn("keelhaul: following", "key", key, "error", err) }
 	}
+	options.File = absolute(options.File)
 	f := &Follower{client: c, key: key, options: options, due: make(chan struct{}, 1)}
 	if options.File != "" {
 		if err := f.load(); err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -29,6 +29,7 @@ func LoadTLS(authorityFile, certificateFile, keyFile string) (*tls.Config, error
 	if certificateFile == "" && keyFile == "" {
 		return config, nil
 	}
+	certificateFile, keyFile = absolute(certificateFile), absolute(keyFile)
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 		identity, err := userfile.LoadKeyPair(certificateFile, keyFile)
 		if err != nil {

@@ -56,11 +56,12 @@ typedef struct {
 /* Whether a write to a key without a lease, confirmed with this stamp, may be gone. */
 bool kh_may_have_lost(const kh_epoch_change *change, const char *key, kh_stamp written);
 
-/* Any field may be left zero. */
+/* Any field may be left zero. Each of endpoints, ca, cert, key, group and members_file then comes from its own
+ * variable: $KEELHAUL_ENDPOINTS, $KEELHAUL_CACERT, $KEELHAUL_CERT, $KEELHAUL_KEY, $KEELHAUL_GROUP and
+ * $KEELHAUL_MEMBERS_FILE. */
 typedef struct {
-    /* Every replica's host:port, with commas. Without them, $KEELHAUL_ENDPOINTS, $KEELHAUL_CACERT, $KEELHAUL_CERT and
-     * $KEELHAUL_KEY fill in the first four fields, and $KEELHAUL_GROUP and $KEELHAUL_MEMBERS_FILE theirs.
-     * The client learns the addresses of new members, or from a gateway the others. */
+    /* Every replica's host:port, with commas. The client learns the addresses of new members, or from a gateway the
+     * others. */
     const char *endpoints;
     /* PEM files: the certificate of the group's authority, the client's, and its key. With none, it is plain text. */
     const char *ca, *cert, *key;

@@ -28,7 +28,7 @@ func (r *certRun) endLongLeases(names []string) error {
 	for _, replica := range r.Group.Members() {
 		endpoints = append(endpoints, replica.Client)
 	}
-	group, err := client.New(client.Config{Endpoints: endpoints, Group: r.Group.GroupName(), TLS: security, Patient: true})
+	group, err := client.New(client.Config{Endpoints: endpoints, Group: r.Group.GroupName(), TLS: security, Patient: true, NoEnvironment: true})
 	if err != nil {
 		return err
 	}

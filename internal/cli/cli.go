@@ -77,7 +77,7 @@ func connected(command *cobra.Command, action func(*run) error) *cobra.Command {
 }
 
 func (r *run) connect() (err error) {
-	config := client.Config{Endpoints: r.endpoints, Group: r.group, Timeout: r.timeout, Patient: true}
+	config := client.Config{Endpoints: r.endpoints, Group: r.group, Timeout: r.timeout, Patient: true, NoEnvironment: true} // The flags have read it.
 	if len(config.Endpoints) == 0 {
 		config.Endpoints = defaultEndpoints()
 	}

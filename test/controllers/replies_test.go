@@ -163,3 +163,18 @@ func TestPythonReportsALostLeaseThoughARenewalOutlastsIt(t *testing.T) {
 	c.ask("lease 3")
 	c.hears("lost")
 }
+
+func TestAFollowerBacksOffWhenItsReadsAreRefused(t *testing.T) {
+	t.Parallel()
+	const busy, missing = `503 "error":"busy"`, `200 "epoch":"1","index":"9","found":false`
+	scripted(t, map[string][]string{"get": append(slices.Repeat([]string{busy}, 6), missing), "watch": {`403 "error":"denied"`}}, func(c *driver) {
+		began := time.Now()
+		c.want("follow k file", "ok")
+		c.hears("value missing")
+		// The first read has three retries, and the next two have none. The pauses after them are at least 1, 2 and 4 s,
+		// from the start of each. The retries take under 4 s.
+		if took := time.Since(began); took < 7*time.Second {
+			t.Errorf("four reads took %v", took)
+		}
+	})
+}

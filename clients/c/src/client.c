@@ -1,7 +1,9 @@
+#include <limits.h>
 #include <openssl/rand.h>
 #include <stdlib.h>
 #include <string.h>
 #include <time.h>
+#include <unistd.h>
 
 #include "internal.h"
 
@@ -114,8 +116,19 @@ kh_stamp kh_newest_stamp(const kh_client *client) { return client->stamp; }
 
 /* ---- Opening and closing. What fails without a word in `error` has run out of memory. ---- */
 
+const char *khi_setting(const char *given, const char *variable) { return given ? given : getenv(variable); }
+
+char *khi_absolute(const char *path) {
+    char folder[PATH_MAX];
+    if (*path == '/' || !getcwd(folder, sizeof folder))
+        return strdup(path);
+    char *whole = malloc(strlen(folder) + strlen(path) + sizeof "/");
+    if (whole)
+        sprintf(whole, "%s/%s", folder, path);
+    return whole;
+}
+
 static bool configure(kh_client *client, const kh_config *config, char *error) {
-    bool given = config->endpoints != NULL;
     client->timeout = config->timeout_ms > 0 ? config->timeout_ms : DEFAULT_TIMEOUT_MS;
     client->last_wait = KH_FOREVER;
     client->heartbeat = config->heartbeat_ms ? config->heartbeat_ms : DEFAULT_HEARTBEAT_MS;
@@ -124,13 +137,13 @@ static bool configure(kh_client *client, const kh_config *config, char *error) {
         return false;
     }
     if (!khi_take_files(client, config, error) ||
-        !khi_take_endpoints(client, given ? config->endpoints : getenv("KEELHAUL_ENDPOINTS"), error) ||
-        !khi_take_group(client, given || config->group ? config->group : getenv("KEELHAUL_GROUP"), error))
+        !khi_take_endpoints(client, khi_setting(config->endpoints, "KEELHAUL_ENDPOINTS"), error) ||
+        !khi_take_group(client, khi_setting(config->group, "KEELHAUL_GROUP"), error))
         return false;
     /* Controllers that boot together must not all choose one replica. */
     RAND_bytes((unsigned char *)&client->seed, sizeof client->seed);
     client->home = client->seed % client->endpoints;
-    const char *file = given || config->members_file ? config->members_file : getenv("KEELHAUL_MEMBERS_FILE");
+    const char *file = khi_setting(config->members_file, "KEELHAUL_MEMBERS_FILE");
     return khi_open_roster(client, file, !config->only_endpoints) &&
            (!config->producer || (client->producer = strdup(config->producer))) &&
            (!config->on_epoch || khi_announce_epochs(client, config)) && khi_open_transfers(client);

@@ -15,6 +15,7 @@ enum {
     SAVE_EVERY_MS = 600000, /* for a value that has not changed, to spare flash memory */
     REST_MS = 1000,         /* between any two saves, since each holds up the whole program */
     WATCH_AGAIN_MS = 10000, /* after a refusal */
+    DOUBLINGS = 3,          /* of the time between reads that fail, from a second */
     MAX_FILE = 4 << 20,
     HEAD_SIZE = 96,
 };
@@ -38,7 +39,8 @@ struct kh_follower {
     kh_stamp watch_after;
     uint64_t lost_in; /* the latest epoch in which the key was found lost */
     bool told, unsaved;
-    int64_t read_at, save_at, rest_until;
+    int64_t began, read_at, save_at, rest_until;
+    int64_t failures; /* of the latest reads */
 };
 
 static int64_t wall_time(void) {
@@ -203,8 +205,11 @@ static void take_reply(kh_follower *follower, struct call *call) {
         needs_epochs = take_read(follower, call);
     else
         take_epochs(follower, call->reply);
-    if (call->outcome.status == KH_UNAVAILABLE)
-        follower->read_at = 0;
+    follower->failures = call->outcome.status == KH_UNAVAILABLE ? khi_min(follower->failures + 1, DOUBLINGS) : 0;
+    if (follower->failures > 0) { /* A call that has used up its time has waited enough. A refused one has not. */
+        int64_t half = 500 << follower->failures;
+        follower->read_at = khi_min(follower->read_at, follower->began + half + rand_r(&client->seed) % half);
+    }
     khi_clear(call);
     if (needs_epochs) {
         cJSON *request = khi_with_number(cJSON_CreateObject(), "after", follower->seen.stamp.epoch);
@@ -231,7 +236,8 @@ static void follow(struct task *task) {
     save_if_due(follower);
     if (task->closed || task->call.state != IDLE || khi_now() < follower->read_at)
         return;
-    follower->read_at = khi_now() + follower->options.refresh_ms;
+    follower->began = khi_now();
+    follower->read_at = follower->began + follower->options.refresh_ms;
     cJSON *request = khi_with_text(cJSON_CreateObject(), "key", follower->key);
     khi_start(&task->call, client, "get", request, HARMLESS, client->timeout);
     kh_watch_options options = {.on_change = on_news, .arg = follower, .after = follower->watch_after};
@@ -256,7 +262,7 @@ kh_follower *kh_follow(kh_client *client, const char *key, const kh_follow_optio
     if (follower->options.refresh_ms <= 0)
         follower->options.refresh_ms = DEFAULT_REFRESH_MS;
     const char *file = follower->options.file;
-    if (!(follower->key = strdup(key)) || (file && !(follower->file = strdup(file)))) {
+    if (!(follower->key = strdup(key)) || (file && !(follower->file = khi_absolute(file)))) {
         kh_unfollow(follower);
         return NULL;
     }

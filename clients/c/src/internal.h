@@ -214,6 +214,9 @@ void khi_close_roster(kh_client *client);
 void khi_leave_home(kh_client *client);
 /* Takes note of an answer, or a line of a watch, that has been checked. It may renumber the endpoints. */
 void khi_heard_from(struct call *call, const cJSON *reply);
+const char *khi_setting(const char *given, const char *variable);
+/* A copy of a path that outlasts a change of directory, as when the program becomes a daemon. */
+char *khi_absolute(const char *path);
 /* After a power cut, the file has its old content or the new. It follows a link, and spares a device.
  * A failure sets errno. */
 bool khi_replace_file(const char *file, const char *head, const char *rest, size_t size);

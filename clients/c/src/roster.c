@@ -256,7 +256,7 @@ bool khi_open_roster(kh_client *client, const char *file, bool learns) {
         strcat(strcat(roster->given, i > 0 ? "," : ""), address_of(client, i));
     roster->secure = !strncmp(client->urls[0], "https", 5);
     roster->learns = learns;
-    if (learns && file && *file && !(roster->file = strdup(file)))
+    if (learns && file && *file && !(roster->file = khi_absolute(file)))
         return false;
     if (roster->file)
         load(client);

@@ -10,15 +10,14 @@
 #include "internal.h"
 
 static bool take_file(char **kept, const char *path, const char *variable, char *error) {
-    if (!path && variable)
-        path = getenv(variable);
+    path = khi_setting(path, variable);
     if (!path || !*path)
         return true;
     if (access(path, R_OK) != 0) {
         snprintf(error, KH_ERROR_SIZE, "cannot read %s: %s", path, strerror(errno));
         return false;
     }
-    return (*kept = strdup(path)) != NULL;
+    return (*kept = khi_absolute(path)) != NULL;
 }
 
 static int note_question(char *passphrase, int size, int writing, void *asked) {
@@ -40,10 +39,9 @@ static bool is_in_the_clear(const char *key, char *error) {
 }
 
 bool khi_take_files(kh_client *client, const kh_config *config, char *error) {
-    bool given = config->endpoints != NULL;
-    return take_file(&client->ca, config->ca, given ? NULL : "KEELHAUL_CACERT", error) &&
-           take_file(&client->cert, config->cert, given ? NULL : "KEELHAUL_CERT", error) &&
-           take_file(&client->key, config->key, given ? NULL : "KEELHAUL_KEY", error) &&
+    return take_file(&client->ca, config->ca, "KEELHAUL_CACERT", error) &&
+           take_file(&client->cert, config->cert, "KEELHAUL_CERT", error) &&
+           take_file(&client->key, config->key, "KEELHAUL_KEY", error) &&
            is_in_the_clear(client->key ? client->key : client->cert, error);
 }
 

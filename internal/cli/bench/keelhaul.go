@@ -35,7 +35,7 @@ func dialKeelhaul(c config, groups map[string][]string, secure []*tls.Config) (_
 		routes := map[string]*client.Client{}
 		for prefix, endpoints := range groups {
 			one, err := client.New(client.Config{
-				Endpoints: endpoints, TLS: secure[i], HedgeAfter: c.HedgeAfter,
+				Endpoints: endpoints, TLS: secure[i], HedgeAfter: c.HedgeAfter, NoEnvironment: true,
 				Timeout: c.GiveUpAfter + time.Minute, MaxInFlight: max(c.Outstanding, c.Concurrency, 1024),
 			})
 			if err != nil {

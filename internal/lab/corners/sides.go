@@ -75,7 +75,7 @@ func startKeelhaul() *side {
 	dir := must(os.MkdirTemp(*parent, "corners"))
 	group := must(cluster.Start(cluster.Options{Binary: must(filepath.Abs(*program)), Replicas: replicas, Parent: dir, Logs: dir}))
 	endpoint := follower(group.Endpoints())
-	stock, own := connect(endpoint), must(client.New(client.Config{Endpoints: []string{endpoint}}))
+	stock, own := connect(endpoint), must(client.New(client.Config{NoEnvironment: true, Endpoints: []string{endpoint}}))
 	return &side{
 		stock: stock, dir: dir,
 		ways: []namedWay{

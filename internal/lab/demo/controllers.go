@@ -54,7 +54,7 @@ type fleet struct {
 func newFleet(endpoints []string, size int) (*fleet, error) {
 	f := new(fleet)
 	for i := range size {
-		c, err := client.New(client.Config{Endpoints: endpoints, Timeout: patience + 10*time.Second})
+		c, err := client.New(client.Config{NoEnvironment: true, Endpoints: endpoints, Timeout: patience + 10*time.Second})
 		if err != nil {
 			return nil, err
 		}

@@ -15,7 +15,7 @@ type ownAPI struct {
 }
 
 func (r *recorder) dialOwn(endpoints []string) (ownAPI, error) {
-	c, err := client.New(client.Config{Endpoints: endpoints})
+	c, err := client.New(client.Config{NoEnvironment: true, Endpoints: endpoints})
 	return ownAPI{c, r}, err
 }
 

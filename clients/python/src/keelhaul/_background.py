@@ -22,6 +22,8 @@ TIME_TO_EXEC = 0.1  # seconds
 TIME_TO_END = 1  # seconds
 
 _forking = threading.RLock()
+_BOOTTIME: int = getattr(time, "CLOCK_BOOTTIME", 7)  # Linux has it, but some builds of Python lack the name
+
 _this_thread = threading.local()
 _delaying: set[int] = set()  # the threads that are inside `no_fork`
 _ending: dict[Path, float] = {}  # where Linux shows each thread that has done its work, and until when a fork waits
@@ -30,7 +32,7 @@ _ending: dict[Path, float] = {}  # where Linux shows each thread that has done i
 def now() -> float:
     """Seconds on a clock that cannot be set. On Linux it runs on while the machine is suspended."""
     if sys.platform == "linux":
-        return time.clock_gettime(time.CLOCK_BOOTTIME)
+        return time.clock_gettime(_BOOTTIME)
     return time.monotonic()
 
 

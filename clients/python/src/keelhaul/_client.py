@@ -17,6 +17,12 @@ from ._values import Change, Entry, Json, Result, Stamp, bytes_field, entry_of, 
 from ._watch import watch
 
 
+def _file(given: File | None, variable: str) -> Path | None:
+    """A path that outlasts a change of directory, as when the program becomes a daemon."""
+    path = given or os.environ.get(variable)
+    return Path(path).absolute() if path else None
+
+
 @dataclass
 class _Sequences:
     """What a producer's next write must follow."""
@@ -58,10 +64,12 @@ class Client:
     ) -> None:
         """Make a client, which connects when it is first used.
 
+        Each of the first six arguments that is left out comes from its own variable: $KEELHAUL_ENDPOINTS,
+        $KEELHAUL_CACERT, $KEELHAUL_CERT, $KEELHAUL_KEY, $KEELHAUL_GROUP and $KEELHAUL_MEMBERS_FILE.
+
         Args:
-            endpoints: Every replica's host:port, in a list or with commas. Without them, $KEELHAUL_ENDPOINTS,
-                $KEELHAUL_CACERT, $KEELHAUL_CERT, $KEELHAUL_KEY, $KEELHAUL_GROUP and $KEELHAUL_MEMBERS_FILE fill in the
-                first six arguments. The client learns the addresses of new members, or from a gateway the others.
+            endpoints: Every replica's host:port, in a list or with commas. The client learns the addresses of new
+                members, or from a gateway the others.
             ca: The certificate of the group's authority. With none of the three files, connections are plain text.
             cert: The client's certificate.
             key: Its private key.
@@ -77,17 +85,14 @@ class Client:
                 0.7 s after that, or as soon as a call finds it silent.
             on_epoch: Called shortly after the first reply from a new epoch. It may use the client.
         """
-        if endpoints is None:
-            if not (endpoints := os.environ.get("KEELHAUL_ENDPOINTS")):
-                raise ValueError("give endpoints, or set KEELHAUL_ENDPOINTS")
-            ca = ca or os.environ.get("KEELHAUL_CACERT")
-            cert = cert or os.environ.get("KEELHAUL_CERT")
-            key = key or os.environ.get("KEELHAUL_KEY")
-            group = group or os.environ.get("KEELHAUL_GROUP")
-            members_file = members_file or os.environ.get("KEELHAUL_MEMBERS_FILE")
-        credentials = Credentials(ca or None, cert or None, key or None)
-        file = Path(members_file).absolute() if members_file else None
-        self._transport = Transport(endpoints, group or "", credentials, timeout, heartbeat, file, only_endpoints)
+        if endpoints is None and not (endpoints := os.environ.get("KEELHAUL_ENDPOINTS")):
+            raise ValueError("give endpoints, or set KEELHAUL_ENDPOINTS")
+        group = group or os.environ.get("KEELHAUL_GROUP", "")
+        credentials = Credentials(
+            _file(ca, "KEELHAUL_CACERT"), _file(cert, "KEELHAUL_CERT"), _file(key, "KEELHAUL_KEY")
+        )
+        file = _file(members_file, "KEELHAUL_MEMBERS_FILE")
+        self._transport = Transport(endpoints, group, credentials, timeout, heartbeat, file, only_endpoints)
         self._producer = producer
         self._sequences: dict[str, _Sequences] = {}
         self._announcer = Announcer(self._transport, on_epoch) if on_epoch else None
@@ -270,7 +275,7 @@ class Client:
             file: Where `Follower.last_known` outlives the program.
             refresh: Seconds between reads of a key that does not change, and so the usual bound on its age.
         """
-        return Follower(self._transport, key, on_change, Path(file) if file else None, refresh)
+        return Follower(self._transport, key, on_change, Path(file).absolute() if file else None, refresh)
 
     def _producer_named(self, name: str | None) -> tuple[Json, _Sequences]:
         if not (name := self._producer if name is None else name):

@@ -5,6 +5,7 @@ for any time, whereas a read's answer was current at some moment after it was as
 """
 
 import math
+import random
 import threading
 import time
 import zlib
@@ -22,6 +23,7 @@ from ._watch import watch
 
 WATCH_AGAIN = 10  # seconds after a refusal
 SAVE_EVERY = 600  # seconds between saves of a value that has not changed, to spare flash memory
+DOUBLINGS = 3  # of the time between reads that fail, from a second
 
 
 @dataclass(frozen=True)
@@ -149,13 +151,15 @@ class Follower(Inheritable):
         return seen
 
     def _read(self) -> None:
+        failures = 0
         while self._open:
             self._due.clear()
+            began, pause = now(), self._refresh
             try:
                 reply, sent = self._transport.timed_call("get", self._span, self._transport.timeout)
                 if not self._open:
                     return
-                seen = self._take(reply, sent)
+                seen, failures = self._take(reply, sent), 0
                 if self._file and sent - self._saved_at >= SAVE_EVERY:
                     _save(self._file, self._key, seen)
                     self._saved_at = sent
@@ -163,8 +167,10 @@ class Follower(Inheritable):
                 if self._open:
                     log.warning("following %r: %s", self._key, error)
                 if isinstance(error, Unavailable):
-                    continue
-            wait(self._due, self._refresh)
+                    # A call that has used up its time has waited enough. One that an overload has refused has not.
+                    failures = min(failures + 1, DOUBLINGS)
+                    pause = began + min(2**failures * random.uniform(0.5, 1), self._refresh) - now()
+            wait(self._due, pause)
 
 
 # The file is "CRC EPOCH INDEX UNIX_SECONDS STATE\nVALUE", in every language's client.

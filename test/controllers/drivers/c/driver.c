@@ -243,12 +243,13 @@ int main(int argc, char **argv) {
     char error[KH_ERROR_SIZE] = "usage: driver PRODUCER TIMEOUT_MS", *line = NULL;
     const char *heartbeat = getenv("HEARTBEAT_MS");
     if (argc == 3)
-        kh = kh_open(&(kh_config){.producer = argv[1],
+        kh = kh_open(&(kh_config){.endpoints = getenv("GIVEN_ENDPOINTS"),
+                                  .producer = argv[1],
                                   .timeout_ms = atoi(argv[2]),
                                   .on_epoch = on_epoch,
                                   .heartbeat_ms = heartbeat ? atoi(heartbeat) : 0},
                      error);
-    if (!kh) {
+    if (!kh || (getenv("THEN_GO_TO") && chdir(getenv("THEN_GO_TO")) != 0)) {
         fprintf(stderr, "%s\n", error);
         return 1;
     }

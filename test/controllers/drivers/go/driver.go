@@ -3,6 +3,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,7 +49,9 @@ var (
 func main() {
 	d := driver{producer: os.Args[1]}
 	config, err := client.ConfigFromEnvironment()
-	if err != nil {
+	if given := os.Getenv("GIVEN_ENDPOINTS"); given != "" {
+		config = client.Config{Endpoints: []string{given}}
+	} else if err != nil {
 		log.Fatal(err)
 	}
 	config.Timeout = time.Duration(number(os.Args[2])) * time.Millisecond
@@ -57,6 +60,9 @@ func main() {
 		fmt.Println("! epoch", choose(change.MayHaveLost(d.key, d.written), "lost", "kept"))
 	}
 	if d.kh, err = client.New(config); err != nil {
+		log.Fatal(err)
+	}
+	if err := os.Chdir(cmp.Or(os.Getenv("THEN_GO_TO"), ".")); err != nil {
 		log.Fatal(err)
 	}
 	defer d.kh.Close()

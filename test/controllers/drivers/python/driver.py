@@ -32,7 +32,9 @@ def named(leader):
 class Driver:
     def __init__(self, producer, timeout_ms):
         chosen = {"heartbeat": int(os.environ["HEARTBEAT_MS"]) / 1000} if "HEARTBEAT_MS" in os.environ else {}
+        chosen["endpoints"] = os.environ.get("GIVEN_ENDPOINTS")
         self.kh = keelhaul.Client(producer=producer, timeout=int(timeout_ms) / 1000, on_epoch=self.on_epoch, **chosen)
+        os.chdir(os.environ.get("THEN_GO_TO", "."))
         self.held = self.follower = self.producer = None
         self.written = "", keelhaul.Stamp()
 

@@ -1,0 +1,45 @@
+//go:build controllers
+
+package controllers
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+func TestAClientThatIsGivenItsEndpointsHeedsTheOtherVariables(t *testing.T) {
+	playWithTLS(t, func(s *scene, _ *driver) {
+		s.put("k", "v")
+		with := func(group uint64) []string {
+			return append(s.environment("client", nil), "GIVEN_ENDPOINTS="+s.network.endpoints[0], fmt.Sprintf("KEELHAUL_GROUP=%x", group))
+		}
+		s.drive(with(s.operator.Group()), patience).want("get k", "v")
+		s.drive(with(s.operator.Group()+1), 2*time.Second).comesTo("get k", "refused other_group")
+	})
+}
+
+func TestRelativePathsOutlastAChangeOfDirectory(t *testing.T) {
+	playWithTLS(t, func(s *scene, _ *driver) {
+		s.put("k", "v")
+		environment := append(s.environment("client", s.network.endpoints), "THEN_GO_TO=/")
+		authority, certificate, key := s.credentials("client")
+		for name, file := range map[string]string{"CACERT": authority, "CERT": certificate, "KEY": key} {
+			relative, err := filepath.Rel(s.TempDir(), file) // The driver begins in a folder beside that one.
+			check(s.T, err)
+			environment = append(environment, "KEELHAUL_"+name+"="+filepath.Join("..", filepath.Base(s.TempDir()), relative))
+		}
+		s.drive(environment, patience).want("get k", "v")
+	})
+}
+
+func TestPythonNeedsNoNameForItsClock(t *testing.T) {
+	t.Parallel()
+	s := &scene{T: t, group: startGroup(t, 1, false), language: "python"}
+	s.network = startNetwork(t, s.Endpoints()[0])
+	site := t.TempDir()
+	check(t, os.WriteFile(site+"/sitecustomize.py", []byte("import time\ndel time.CLOCK_BOOTTIME\n"), 0o600))
+	s.drive(append(s.environment("client", s.network.endpoints), "PYTHONPATH="+site), patience).want("get k", "missing")
+}
