@@ -78,16 +78,16 @@ func (o *getOptions) each(r *run, span client.Span, visit func(client.Entry, cli
 			op = op.KeysOnly()
 		}
 		page, err := r.Do(r.ctx, op)
-		if errors.Is(err, client.ErrTooMuchWork) && size > 1 {
+		switch {
+		case errors.Is(err, client.ErrTooMuchWork) && size > 1:
 			size /= 10
 			continue
-		} else if errors.Is(err, client.ErrCompacted) && o.outlastHistory && at != 0 {
+		case errors.Is(err, client.ErrCompacted) && o.outlastHistory && at != 0:
 			at = 0
 			continue
-		} else if err != nil {
+		case err != nil:
 			return err
-		}
-		if at == 0 {
+		case at == 0:
 			at = page.Stamp.Index
 		}
 		for _, entry := range page.Entries {

@@ -1,8 +1,8 @@
 # A daemon lost its files
 
-**Found by** a tester of the clients.
+2027-01-10
 
-**How it showed.** With relative paths for TLS, as the manual exports them, a follower in C or Python got no further setpoint once its program had called `daemon` or `chdir("/")`. It logged `certificate`.
+**How it showed.** A tester of the clients found it. With relative paths for TLS, as the manual exports them, a follower in C or Python got no further setpoint once its program had called `daemon` or `chdir("/")`. It logged `certificate`.
 
 **Cause.** The files are read again for each connection, so that a renewed certificate needs no restart, but by the path as it was given. So were a follower's file and the file of members. Go had the same fault.
 

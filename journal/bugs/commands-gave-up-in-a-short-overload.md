@@ -1,8 +1,8 @@
 # Commands gave up in a short overload
 
-**Found by** a tester who ran the operator's tools on nine separate machines, and then at a small scale.
+2027-01-10
 
-**How it showed.** While a group refused 14 to 82% of its calls, `backup`, `restore` and `revert` failed after 2 to 16 s, with `--timeout 5m`. A backup lost all that it had read,
+**How it showed.** A tester who ran the operator's tools on nine separate machines found it, and repeated it at a small scale. While a group refused 14 to 82% of its calls, `backup`, `restore` and `revert` failed after 2 to 16 s, with `--timeout 5m`. A backup lost all that it had read,
 and a prefix was left partly put back. The error blamed "too many calls in flight", though a backup has one, and advised checking TLS.
 
 **Cause.** The commands used the client as a controller does. That repeats three refused calls, and one more for every ten answers, so that a fleet adds little to an overload.
@@ -20,7 +20,7 @@ A lane now only rests. And a page that was sent to a lagging replica waited ther
 **A wrong guess.** The first plan was to use the pauses of a lock's waiter, 0.5 to 4 s. But a restore ends after 20 s without a step. That is about eight tries, and with 82% refused, one step in five would fail them all.
 The pauses are 20 to 250 ms.
 
-**Tests.** `TestCommandsWaitOutAnOverload`, `TestACommandWhoseTimeIsUpNamesTheOverload`, `TestAPatientClientWaitsOutAnOverload`, `TestABackupBeginsAgainUntilItsTimeIsUp`,
+**Test.** `TestCommandsWaitOutAnOverload`, `TestACommandWhoseTimeIsUpNamesTheOverload`, `TestAPatientClientWaitsOutAnOverload`, `TestABackupBeginsAgainUntilItsTimeIsUp`,
 and two cases of `TestASpreadRestoreFillsEveryLinkAndOutlastsDeadReplicas`.
 
 **Cost.** A command sends about five calls a second to a group that refuses them all. The file of a backup keeps what each try had read, so it can grow by what the link carries in one `--timeout`.

@@ -1,8 +1,8 @@
 # Followers repeated refused reads
 
-**Found by** a tester of the clients.
+2027-01-10
 
-**How it showed.** In an overload, a program in Python or C that followed 100 keys had 733 to 2,110 reads refused when 400 were due.
+**How it showed.** A tester of the clients found it. In an overload, a program in Python or C that followed 100 keys had 733 to 2,110 reads refused when 400 were due.
 
 **Cause.** A follower read again at once after an unavailable read, since such a read had always used up its time. But once a client's retries are spent, a refused call ends at once.
 

@@ -1,8 +1,8 @@
 # Python needed a name for its clock
 
-**Found by** a tester of the clients.
+2027-01-10
 
-**How it showed.** On a Linux build of Python without `time.CLOCK_BOOTTIME`, such as conda-forge's 3.12.3, every call failed with an `AttributeError`.
+**How it showed.** A tester of the clients found it. On a Linux build of Python without `time.CLOCK_BOOTTIME`, such as conda-forge's 3.12.3, every call failed with an `AttributeError`.
 
 **Cause.** That build was made with old headers. The kernel has the clock all the same.
 

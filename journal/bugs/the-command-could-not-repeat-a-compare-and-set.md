@@ -1,8 +1,8 @@
 # The command could not repeat a compare-and-set
 
-**Found by** a tester of the clients.
+2027-01-10
 
-**How it showed.** `keelhaul put --if-modified --producer --sequence`, repeating a compare-and-set of Python's, was told that this is a different write, and to give a higher sequence.
+**How it showed.** A tester of the clients found it. `keelhaul put --if-modified --producer --sequence`, repeating a compare-and-set of Python's, was told that this is a different write, and to give a higher sequence.
 
 **Cause.** The group knows a repeat by the request's checksum. The read in the command's other branch had `SkipCount`, and that of the HTTP API had not.
 
