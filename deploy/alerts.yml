@@ -251,7 +251,10 @@ groups:
           summary: "The group may have lost data, which the mirror {{ $labels.instance }} still has. Restore it, or remove that folder."
 
       - alert: KeelhaulMirrorBroken
-        expr: increase(keelhaul_mirror_damages_total[1h]) > 0 or increase(keelhaul_mirror_gaps_total[1h]) > 0
+        # increase() misses what a process counts before it is first scraped.
+        expr: >-
+          increase(keelhaul_mirror_damages_total[1h]) > 0 or increase(keelhaul_mirror_gaps_total[1h]) > 0
+          or (keelhaul_mirror_damages_total + keelhaul_mirror_gaps_total > 0 and keelhaul_mirror_uptime_seconds < 3600)
         labels: { severity: ticket }
         annotations:
           summary: "The mirror {{ $labels.instance }} has a gap or a damaged file. `keelhaul mirror check` lists the times that it has."

@@ -312,6 +312,11 @@ tests:
       - { series: 'keelhaul_mirror_lag_seconds{job="mirrors", instance="sound"}', values: 0.4x15 40 100 160 0.4 }
       - { series: 'keelhaul_mirror_losses{job="mirrors", instance="sound"}', values: 0x20 }
       - { series: 'keelhaul_mirror_gaps_total{job="mirrors", instance="sound"}', values: 1x20 }
+      - { series: 'keelhaul_mirror_damages_total{job="mirrors", instance="sound"}', values: 0x20 }
+      - { series: 'keelhaul_mirror_uptime_seconds{job="mirrors", instance="sound"}', values: 7200+60x20 }
+      - { series: 'keelhaul_mirror_gaps_total{job="mirrors", instance="returned"}', values: 1x20 }
+      - { series: 'keelhaul_mirror_damages_total{job="mirrors", instance="returned"}', values: 0x20 }
+      - { series: 'keelhaul_mirror_uptime_seconds{job="mirrors", instance="returned"}', values: 5+60x20 }
       - { series: 'up{job="mirrors", instance="down"}', values: 0x20 }
       - { series: 'up{job="mirrors", instance="behind"}', values: 1x20 }
       - { series: 'keelhaul_mirror_lag_seconds{job="mirrors", instance="behind"}', values: 0+60x20 }
@@ -325,3 +330,4 @@ tests:
           - { labels: '{alertname="KeelhaulMirrorBehind", instance="behind"}', value: 1 }
           - { labels: '{alertname="KeelhaulMirrorHoldsLoss", instance="wiped"}', value: 1 }
           - { labels: '{alertname="KeelhaulMirrorBroken", instance="rotten"}', value: 1 }
+          - { labels: '{alertname="KeelhaulMirrorBroken", instance="returned"}', value: 1 }

@@ -61,6 +61,8 @@ It needs the right to read every key.`,
 		}
 		defer group.Close()
 		options.Dir, options.Ask, options.Group, options.Fatal = r.args[0], group.Ask, group.Group, lasts
+		// systemd sets this when it gives a service copies of its keys, and makes new copies only at a start.
+		options.Restarted = os.Getenv("CREDENTIALS_DIRECTORY") != ""
 		options.Log = slog.New(slog.NewTextHandler(r.command.ErrOrStderr(), nil))
 		if r.json {
 			options.Log = slog.New(slog.NewJSONHandler(r.command.ErrOrStderr(), nil))
@@ -136,6 +138,7 @@ func serveFigures(address string, f *mirror.Figures) (*http.Server, error) {
 		return time.Since(started).Seconds()
 	})
 	gauge("reach_seconds", "The age of the oldest cut since the last loss.", func() float64 { return since(cmp.Or(f.Oldest.Load(), time.Now().UnixMilli())) })
+	gauge("uptime_seconds", "The time since the mirror started.", func() float64 { return time.Since(started).Seconds() })
 	gauge("bytes", "The size of the files.", func() float64 { return float64(f.Bytes.Load()) })
 	gauge("losses", "Folders from before a loss, which are kept until somebody removes them.", func() float64 { return float64(f.Losses.Load()) })
 	counter("bases_total", "Whole copies that were finished.", &f.Bases)
@@ -167,7 +170,7 @@ of a cut as well, use "keelhaul restore --check".`,
 					continue
 				}
 				first, last := mirror.Time(s.First), mirror.Time(s.Last)
-				err = cmp.Or(err, r.print(map[string]any{"folder": s.Folder, "first": first, "last": last, "keys": s.Keys}, "%s to %s\t%d keys at the end\t%s", first, last, s.Keys, s.Folder))
+				err = cmp.Or(err, r.print(map[string]any{"folder": s.Folder, "first": first, "last": last, "keys": s.Keys, "at_most": s.Unswept}, "%s to %s\t%s at the end\t%s", first, last, mirror.Keys(s.Keys, s.Unswept), s.Folder))
 			}
 			if err == nil && !sound {
 				return errors.New("only the times that are listed can be restored")

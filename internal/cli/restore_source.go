@@ -72,7 +72,11 @@ func (s *source) verify(r *run, again bool) (*backup.Verified, error) {
 		if err != nil {
 			return nil, err
 		}
-		s.pages = moment.Pages(s.identities)
+		held, err := moment.Hold()
+		if err != nil {
+			return nil, err
+		}
+		s.files, s.pages = append(s.files, held), moment.Pages(s.identities)
 		return interruptibly(r.ctx, func() (*backup.Verified, error) { return moment.Verify(s.identities) })
 	}
 	var err error

@@ -16,6 +16,7 @@
 //	health.go     its figures, and when it says that it is held up
 //	writer.go     appending
 //	upkeep.go     finding damage, and dropping old files
+//	hold.go       keeping those that a restore is reading
 //	stretch.go    the cuts that are read from one base
 //	find.go       choosing a cut
 //	moment.go     turning it into a backup's pages

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -78,6 +79,9 @@ func TestLargeDeletionsHoldUpNoCut(t *testing.T) {
 				}
 				if moment.Unswept() {
 					unswept++
+				}
+				if moment.Keys != int64(len(want)) && !strings.HasPrefix(Keys(moment.Keys, moment.Unswept()), "at most") {
+					t.Errorf("it is said to have %d keys, and has %d", moment.Keys, len(want))
 				}
 				for _, e := range must(moment.last.open(nil)).Endings {
 					ofLeases, ofRanges = ofLeases+min(int(e.Lease), 1), ofRanges+min(len(e.Key), 1)

@@ -127,7 +127,7 @@ func whichSide(folders []folder) error {
 			side = "after it"
 		}
 		if moment, _ := lastOf(stretchesOf(f)); moment != nil {
-			fmt.Fprintf(&text, "\n  --at %s   %s: %d keys, in epoch %d", Time(moment.Time), side, moment.Keys, moment.Epoch)
+			fmt.Fprintf(&text, "\n  --at %s   %s: %s, in epoch %d", Time(moment.Time), side, Keys(moment.Keys, moment.Unswept()), moment.Epoch)
 		} else {
 			fmt.Fprintf(&text, "\n  (%s, %s has no whole cut)", side, f.path)
 		}
@@ -237,7 +237,7 @@ func whichTime(at time.Time, places []place) error {
 	var text strings.Builder
 	fmt.Fprintf(&text, "the mirror's clock passed %s more than once, so say which cut you mean. The oldest comes first:", Time(at))
 	for _, p := range places {
-		fmt.Fprintf(&text, "\n  --at %s   %d keys, when the clock showed %s", p.cut.Stamp(), p.cut.Keys, Time(p.cut.Time))
+		fmt.Fprintf(&text, "\n  --at %s   %s, when the clock showed %s", p.cut.Stamp(), Keys(p.cut.Keys, p.cut.Unswept()), Time(p.cut.Time))
 	}
 	return errors.New(text.String())
 }

@@ -42,9 +42,11 @@ type Options struct {
 	MaxBytes int64
 	// Recipients can decrypt. Without any, nothing is encrypted.
 	Recipients []age.Recipient
-	// Fatal reports whether an error of Ask will last until somebody acts.
-	Fatal func(error) bool
-	Log   *slog.Logger
+	// Fatal reports whether an error of Ask will last until somebody acts. That ends a mirror which has had no answer yet,
+	// and one that is Restarted whenever it ends, perhaps with new keys.
+	Fatal     func(error) bool
+	Restarted bool
+	Log       *slog.Logger
 
 	// wall stands in for time.Now, where that labels a cut.
 	wall func() time.Time
@@ -68,7 +70,8 @@ type follower struct {
 	scan          []byte
 	scanAt, cutAt time.Time
 	// The latest base has this first file, and took so long to come. cutBytes have been written since.
-	base                uint64
+	// Cuts are restored from the one whose first file is whole.
+	base, whole         uint64
 	baseBegan           time.Duration
 	baseBytes, cutBytes int64
 	// idle is the last cut, if that changed nothing and has not been stored. The last that was stored arrived at cutStored.
@@ -88,6 +91,7 @@ type follower struct {
 type arrival struct {
 	*pb.Piece
 	wrapped         []byte
+	group           uint64
 	asked, answered reading
 }
 
@@ -125,8 +129,8 @@ func Follow(ctx context.Context, options Options, figures *Figures) error {
 		case err == nil:
 			failing = time.Time{}
 			f.trouble.Store(f.hindrance())
-		case errors.Is(err, errOtherGroup) || !f.connected && f.Fatal(err):
-			return err
+		case errors.Is(err, errOtherGroup) || (!f.connected || f.Restarted) && f.Fatal(err):
+			return errors.Join(err, f.storeIdle())
 		default:
 			failing = cmp.Or(failing, time.Now())
 			f.trouble.Store(&err)
@@ -184,6 +188,9 @@ func (f *follower) resume() error {
 	if f.restorable = last.Restorable; !f.restorable || !last.Cut {
 		saved = current.files[latest.closes].began // or later
 	}
+	if f.restorable {
+		f.whole = current.files[latest.opens].number
+	}
 	if age := f.clock.wall().Sub(saved); age >= 0 {
 		saved = time.Now().Add(-age)
 		f.saved.Store(&saved)
@@ -205,7 +212,11 @@ func (f *follower) noteDamage(err error) {
 
 // step makes one call, and stores what it brings. Changes that have no cut yet come before a base.
 func (f *follower) step(ctx context.Context) error {
-	if f.base != 0 && f.spoiled.Load() == f.base {
+	spoiled := f.spoiled.Load()
+	if f.whole != 0 && spoiled == f.whole {
+		f.restorable, f.whole = false, 0
+	}
+	if f.base != 0 && spoiled == f.base {
 		f.beginAgain()
 	} else if f.next == goesOn && f.scan == nil && f.baseIsDue() {
 		f.next = opensBase
@@ -238,7 +249,7 @@ func (f *follower) baseIsDue() bool {
 
 // beginAgain gives up the chain.
 func (f *follower) beginAgain() {
-	f.next, f.scan, f.restorable, f.base, f.idle = opensBase, nil, false, 0, nil
+	f.next, f.scan, f.restorable, f.base, f.whole, f.idle = opensBase, nil, false, 0, 0, nil
 }
 
 func (f *follower) read(ctx context.Context, request *pb.MirrorRequest) error {
@@ -291,7 +302,7 @@ func (f *follower) ask(ctx context.Context, request *pb.MirrorRequest) (pieces [
 		if err != nil {
 			return nil, err
 		}
-		pieces = append(pieces, &arrival{piece, wrapped, asked, answered})
+		pieces = append(pieces, &arrival{piece, wrapped, f.Group(), asked, answered})
 	}
 	return pieces, nil
 }
@@ -391,7 +402,7 @@ func (f *follower) store(a *arrival, k kind) error {
 		return err
 	}
 	label := &pb.Label{
-		From: a.From, To: a.To, Group: f.Group(), Restorable: f.restorable || k == closesBase,
+		From: a.From, To: a.To, Group: a.group, Restorable: f.restorable || k == closesBase,
 		Millis: a.answered.wall.UnixMilli(), TookMillis: a.answered.since(a.asked).Milliseconds() + 1, RanMillis: a.answered.ran.Milliseconds(),
 	}
 	if a.From != nil {
@@ -412,7 +423,10 @@ func (f *follower) store(a *arrival, k kind) error {
 	if k == opensBase {
 		f.base, f.baseBegan, f.cutBytes = f.number, a.answered.ran, 0
 	}
+	if k == closesBase {
+		f.whole = f.base
+	}
 	f.cutBytes += int64(len(encoded))
-	f.tip.Store(&tip{f.folder, f.base, next.sum})
+	f.tip.Store(&tip{f.folder, f.base, f.whole, next.sum})
 	return nil
 }

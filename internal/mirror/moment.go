@@ -46,6 +46,14 @@ func ParseStamp(text string) (epoch, index uint64, ok bool) {
 // Unswept reports whether the group was clearing a large deletion away. Its size and its trails then lacked the rest of that.
 func (m *Moment) Unswept() bool { return m.last.Unswept }
 
+// Keys is how messages give the size of a cut. The group counts the keys of a large deletion until it has cleared them away.
+func Keys(count int64, unswept bool) string {
+	if unswept {
+		return fmt.Sprintf("at most %d keys (a large deletion was under way)", count)
+	}
+	return fmt.Sprintf("%d keys", count)
+}
+
 // pieces yields those from the start of the base to the cut, or ends with an error.
 func (m *Moment) pieces(identities []age.Identity) iter.Seq[opened] {
 	return openAll(func(yield func(*frame, error) bool) {

@@ -98,9 +98,10 @@ func (f folder) whyNoCut() error {
 type Span struct {
 	Folder      string
 	First, Last time.Time
-	// Keys is as of the last cut.
-	Keys   int64
-	Damage error
+	// Keys and Unswept are as of the last cut.
+	Keys    int64
+	Unswept bool
+	Damage  error
 }
 
 // Survey reads every file, and needs no key. Its spans are in the order of the group's history.
@@ -118,11 +119,12 @@ func Survey(dir string) (spans []Span, _ error) {
 				case err != nil:
 					spans = append(spans, Span{Folder: f.path, Damage: err})
 				case last == nil || cut.Time.Before(last.Time) || cut.Time.Sub(last.Time) > idleSlack || cut.last.path == s.files[s.closes].path && !s.goesOnFrom(last):
-					spans = append(spans, Span{Folder: f.path, First: cut.Time, Last: cut.Time, Keys: cut.Keys})
-				default:
-					spans[len(spans)-1].Last, spans[len(spans)-1].Keys = cut.Time, cut.Keys
+					spans = append(spans, Span{Folder: f.path, First: cut.Time})
 				}
-				last = cut
+				if last = cut; cut != nil {
+					span := &spans[len(spans)-1]
+					span.Last, span.Keys, span.Unswept = cut.Time, cut.Keys, cut.Unswept()
+				}
 			}
 		}
 	}

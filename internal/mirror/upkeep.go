@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"os"
 	"slices"
 	"time"
@@ -16,24 +17,18 @@ const (
 	upkeepRest = 3
 )
 
-// A tip is the last frame that has been written, and the first file of its base.
+// A tip is the last frame that has been written, and the first files of its base and of the last whole one. Either may be 0.
 type tip struct {
-	folder string
-	base   uint64
-	sum    []byte
+	folder      string
+	base, whole uint64
+	sum         []byte
 }
 
 // keepUp reads the latest chain again and again, and drops old files.
 func (f *follower) keepUp(ctx context.Context) {
 	for took := time.Duration(0); sleep(ctx, max(upkeepEvery, upkeepRest*took)); {
 		began := time.Now()
-		if t := f.tip.Load(); t != nil && t.base != 0 && t.base != f.spoiled.Load() {
-			// If a new base has begun meanwhile, the next pass reads that.
-			if err := t.check(ctx); err != nil && ctx.Err() == nil && f.tip.Load().base == t.base {
-				f.noteDamage(err)
-				f.spoiled.Store(t.base)
-			}
-		}
+		f.findDamage(ctx)
 		if err := f.prune(ctx); err != nil && ctx.Err() == nil {
 			f.Log.Warn("old files cannot be dropped", "event", "not-dropped", "error", err)
 		}
@@ -41,11 +36,30 @@ func (f *follower) keepUp(ctx context.Context) {
 	}
 }
 
-func (t *tip) check(ctx context.Context) error {
+// findDamage reads the chain that a restore would use. If that is broken, the next pass reads that of a base which is under way.
+func (f *follower) findDamage(ctx context.Context) {
+	t := f.tip.Load()
+	if t == nil {
+		return
+	}
+	first := cmp.Or(t.whole, t.base)
+	if first == 0 || first == f.spoiled.Load() {
+		return
+	}
+	// If another base is in use by now, the next pass reads that.
+	if err := t.check(ctx, first); err != nil && ctx.Err() == nil {
+		if now := f.tip.Load(); cmp.Or(now.whole, now.base) == first {
+			f.noteDamage(err)
+			f.spoiled.Store(first)
+		}
+	}
+}
+
+func (t *tip) check(ctx context.Context, first uint64) error {
 	all, err := listFiles(t.folder)
-	files := folder{files: all}.from(t.base)
-	if err != nil || len(files) == 0 || files[0].number != t.base {
-		return cmp.Or(err, damage(t.folder, "its file %010d is missing", t.base))
+	files := folder{files: all}.from(first)
+	if err != nil || len(files) == 0 || files[0].number != first {
+		return cmp.Or(err, damage(t.folder, "its file %010d is missing", first))
 	}
 	return reach(ctx, files, func(f *frame) bool { return bytes.Equal(f.sum, t.sum) })
 }
@@ -94,7 +108,9 @@ func (f *follower) prune(ctx context.Context) error {
 				continue
 			}
 			for _, old := range one.files[:b.opens] {
-				if err := os.Remove(old.path); err != nil && !os.IsNotExist(err) {
+				if err := drop(old); errors.Is(err, errHeld) {
+					break
+				} else if err != nil && !os.IsNotExist(err) {
 					return err
 				}
 				total -= old.size
