@@ -53,9 +53,10 @@ func (f folder) runs() []folder {
 	if !twice && !falls {
 		return []folder{f}
 	}
-	labels := map[string]*pb.Label{}
+	labels, count := map[string]*pb.Label{}, map[uint64]int{}
 	for _, one := range f.files {
 		labels[one.path] = one.label()
+		count[one.number]++
 	}
 	byStamp := func(a, b file) int { return stampOf(labels[a.path].GetTo()).compare(stampOf(labels[b.path].GetTo())) }
 	readable := slices.DeleteFunc(slices.Clone(f.files), func(one file) bool { return labels[one.path] == nil })
@@ -67,7 +68,14 @@ func (f folder) runs() []folder {
 	for i := 1; i < len(files); i++ {
 		labels[files[i].path] = cmp.Or(labels[files[i].path], labels[files[i-1].path])
 	}
-	slices.SortStableFunc(files, byStamp)
+	// Files that record how long they ran share a folder only through an old image. So two whose numbers are unique are of one run.
+	single := func(one file) bool { return count[one.number] == 1 && labels[one.path].GetRanMillis() != 0 }
+	slices.SortStableFunc(files, func(a, b file) int {
+		if single(a) && single(b) {
+			return cmp.Compare(a.number, b.number)
+		}
+		return byStamp(a, b)
+	})
 
 	var runs []folder
 	f.files, f.mingled = nil, true
