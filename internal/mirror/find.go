@@ -140,6 +140,8 @@ type place struct {
 	// cut is nil if damage begins a stretch.
 	cut    *Moment
 	damage error
+	// hides says that the names of the files after the damage allow a cut of the time there.
+	hides bool
 	// next is the next cut, or at least its time, unless there is none. It is after, or else the first of following.
 	next      *frame
 	after     *Moment
@@ -153,10 +155,16 @@ func (p place) covers(at time.Time) bool {
 	if p.cut == nil || p.cut.Time.Equal(at) || p.damage != nil {
 		return p.cut != nil && p.cut.Time.Equal(at)
 	}
-	if p.next == nil || p.cut.last.RanMillis == 0 || stampOf(p.next.To) == stampOf(p.cut.last.To) {
+	if p.next == nil || p.cut.last.RanMillis == 0 || p.idle() {
 		return at.Sub(p.cut.Asked) <= idleSlack
 	}
 	return at.Sub(p.cut.Asked) <= slack
+}
+
+// idle reports whether the next cut shows that nothing changed, and that the clock did not jump far.
+func (p place) idle() bool {
+	pause := p.next.time().Sub(p.cut.Time)
+	return stampOf(p.next.To) == stampOf(p.cut.last.To) && pause >= 0 && pause <= idleSlack
 }
 
 // locate returns the one place in which a time lies. That has a cut.
@@ -167,7 +175,7 @@ func locate(folders []folder, at time.Time) (place, error) {
 		for _, p := range placesIn(stretches, i, at) {
 			if p.covers(at) {
 				covering = append(covering, p)
-			} else if p.next == nil || at.Before(p.next.time()) {
+			} else if p.next == nil || at.Before(p.next.time()) || p.hides {
 				others = append(others, p)
 			}
 		}
@@ -227,7 +235,14 @@ func placesIn(stretches []stretch, i int, at time.Time) (places []place) {
 			return places
 		}
 	}
-	if lies(from, last.next) {
+	for j := s.closes; last.damage != nil && j < s.ends; j++ {
+		f, next := s.files[j], last.next
+		if j+1 < s.ends {
+			next = &frame{Label: &pb.Label{Millis: s.files[j+1].began.UnixMilli()}}
+		}
+		last.hides = last.hides || (last.cut == nil || f.path > last.cut.last.path) && at.Sub(f.began) <= fileAge+idleSlack && lies(f.began, next)
+	}
+	if lies(from, last.next) || last.hides {
 		places = append(places, last)
 	}
 	return places

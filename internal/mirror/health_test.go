@@ -16,7 +16,7 @@ import (
 
 func TestAMirrorThatIsRestartedWhileItCatchesUpTakesABaseForANewKey(t *testing.T) {
 	story(t, 1, func(t *testing.T, s *site) {
-		first, second := must(age.GenerateX25519Identity()), must(age.GenerateX25519Identity())
+		first, second := must(age.GenerateHybridIdentity()), must(age.GenerateHybridIdentity())
 		s.writes, s.Recipients = 0, []age.Recipient{first.Recipient()}
 		s.run(2 * time.Second)
 		for n := range 200 {
