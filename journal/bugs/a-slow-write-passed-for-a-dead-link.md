@@ -2,6 +2,8 @@
 
 2027-01-10
 
+*Since then.* [A write crosses in slices](a-long-message-stopped-a-gateway.md), for as long as it needs.
+
 **How it showed.** A tester wrote 30 KB through a gateway with a link of 128 kbit/s. It always timed out, and took the link's other writes with it.
 
 **Cause.** A replica hears a message only when it is whole. The gateway allowed a second without being heard, whatever it had sent.

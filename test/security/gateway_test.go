@@ -14,6 +14,7 @@ import (
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/frontend/lane"
 	"github.com/keelhaul/keelhaul/internal/frontend/sieve"
 	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
@@ -125,15 +126,29 @@ type link struct {
 	v1.Gateways_LinkClient
 	beat    uint64
 	changes []byte
+	lane    lane.Lane
 }
 
 func (c *cabinet) link(name string) *link {
-	return &link{Gateways_LinkClient: must(v1.NewGatewaysClient(c.dial(0, c.identity(name).tls)).Link(c.ctx))}
+	l := &link{Gateways_LinkClient: must(v1.NewGatewaysClient(c.dial(0, c.identity(name).tls)).Link(c.ctx))}
+	l.Send(&v1.Upward{Version: v1.LinkVersion})
+	return l
 }
 
 func (l *link) hear() *v1.Downward {
 	m := must(l.Recv())
-	for _, piece := range m.Changes {
+	if m.Slices != nil {
+		must(l.lane.Take(m.Slices, time.Now()))
+		answer, _ := l.lane.Cut(time.Now())
+		l.Send(&v1.Upward{Slices: answer})
+	}
+	sliced, _ := l.lane.Claim(lane.Changes)
+	for _, outcome := range m.Outcomes {
+		if outcome.Sliced {
+			outcome.Wrapped, _ = l.lane.Claim(outcome.Id)
+		}
+	}
+	for _, piece := range append(m.Changes, sliced) {
 		l.changes = append(l.changes, piece...)
 	}
 	l.beat = m.Beat
@@ -143,7 +158,7 @@ func (l *link) hear() *v1.Downward {
 // ask tries until it gets a response.
 func (l *link) ask(name string, owner kvapi.Owner, wrapped []byte) (response *v1.Response, _ error) {
 	for began := time.Now(); time.Since(began) < patience; {
-		l.Send(&v1.Upward{Echo: l.beat, Permit: 3000, Envelopes: []*v1.Envelope{{Id: 1, Name: name, Owner: uint64(owner), Wrapped: wrapped, Life: 3000, Left: 3000}}})
+		l.Send(&v1.Upward{Echo: l.beat, Permit: 3000, Envelopes: []*v1.Envelope{{Id: 2, Name: name, Owner: uint64(owner), Wrapped: wrapped, Life: 3000, Left: 3000}}})
 		m := l.hear()
 		for ; len(m.Outcomes) == 0; m = l.hear() {
 		}
@@ -192,7 +207,9 @@ func (c *cabinet) thief(t *testing.T) {
 	flood, stop := context.WithCancel(c.ctx)
 	var last error
 	for gateways, i := v1.NewGatewaysClient(c.dial(1, c.identity("gw-12").tls)), 0; i < 100 && last == nil; i++ {
-		last = errorOf(must(gateways.Link(flood)).Recv())
+		another := must(gateways.Link(flood))
+		another.Send(&v1.Upward{Version: v1.LinkVersion})
+		last = errorOf(another.Recv())
 	}
 	stop()
 	refused(t, "too many gateways", map[string]error{"a hundred links": last})

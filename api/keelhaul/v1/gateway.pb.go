@@ -107,7 +107,11 @@ type Upward struct {
 	// Those writes, and the envelopes', may start until so long after the echoed beat. Later they wait for a newer word.
 	Permit uint32 `protobuf:"varint,9,opt,name=permit,proto3" json:"permit,omitempty"`
 	// A link that is only kept warm needs a beat only so often, until its next message.
-	Rest          uint32 `protobuf:"varint,10,opt,name=rest,proto3" json:"rest,omitempty"`
+	Rest uint32 `protobuf:"varint,10,opt,name=rest,proto3" json:"rest,omitempty"`
+	// These are taken before the envelopes too.
+	Slices *Slices `protobuf:"bytes,11,opt,name=slices,proto3" json:"slices,omitempty"`
+	// The link's version, in the first message. The replica ends a link of any other.
+	Version       uint32 `protobuf:"varint,12,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,6 +216,103 @@ func (x *Upward) GetRest() uint32 {
 	return 0
 }
 
+func (x *Upward) GetSlices() *Slices {
+	if x != nil {
+		return x.Slices
+	}
+	return nil
+}
+
+func (x *Upward) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+// Slices carry the requests, replies and changes that are long, between the other messages. Each such parcel
+// has the id of its call, or 1 for changes.
+type Slices struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each slice, in varints: its parcel's id and size, and its own offset and length. Then its bytes.
+	// An empty slice says that a parcel awaits its turn.
+	Body []byte `protobuf:"bytes,1,opt,name=body,proto3" json:"body,omitempty"`
+	// It rises with each body. Taken is the latest of the other end's that has come.
+	Number uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Taken  uint64 `protobuf:"varint,3,opt,name=taken,proto3" json:"taken,omitempty"`
+	// The parcels that have been given up, in either direction. These are taken before the body.
+	Dropped []uint64 `protobuf:"varint,4,rep,packed,name=dropped,proto3" json:"dropped,omitempty"`
+	// When the body that was taken came, in microseconds by a clock of this end's.
+	TakenAt       int64 `protobuf:"varint,5,opt,name=taken_at,json=takenAt,proto3" json:"taken_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Slices) Reset() {
+	*x = Slices{}
+	mi := &file_keelhaul_v1_gateway_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Slices) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Slices) ProtoMessage() {}
+
+func (x *Slices) ProtoReflect() protoreflect.Message {
+	mi := &file_keelhaul_v1_gateway_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Slices.ProtoReflect.Descriptor instead.
+func (*Slices) Descriptor() ([]byte, []int) {
+	return file_keelhaul_v1_gateway_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Slices) GetBody() []byte {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *Slices) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Slices) GetTaken() uint64 {
+	if x != nil {
+		return x.Taken
+	}
+	return 0
+}
+
+func (x *Slices) GetDropped() []uint64 {
+	if x != nil {
+		return x.Dropped
+	}
+	return nil
+}
+
+func (x *Slices) GetTakenAt() int64 {
+	if x != nil {
+		return x.TakenAt
+	}
+	return 0
+}
+
 // An Envelope is one request. The replica finds out its class by itself.
 type Envelope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -232,14 +333,16 @@ type Envelope struct {
 	Proof []byte `protobuf:"bytes,8,opt,name=proof,proto3" json:"proof,omitempty"`
 	// How long the call has been at the gateway. No overload refuses one with none, which is a later step
 	// of a call, or one of the reads by which the gateway stays in touch. That holds only if the gateway has all rights.
-	Age           uint32 `protobuf:"varint,9,opt,name=age,proto3" json:"age,omitempty"`
+	Age uint32 `protobuf:"varint,9,opt,name=age,proto3" json:"age,omitempty"`
+	// The wrapped request has come in slices.
+	Sliced        bool `protobuf:"varint,10,opt,name=sliced,proto3" json:"sliced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_keelhaul_v1_gateway_proto_msgTypes[1]
+	mi := &file_keelhaul_v1_gateway_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -251,7 +354,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_gateway_proto_msgTypes[1]
+	mi := &file_keelhaul_v1_gateway_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -264,7 +367,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_gateway_proto_rawDescGZIP(), []int{1}
+	return file_keelhaul_v1_gateway_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Envelope) GetId() uint64 {
@@ -330,6 +433,13 @@ func (x *Envelope) GetAge() uint32 {
 	return 0
 }
 
+func (x *Envelope) GetSliced() bool {
+	if x != nil {
+		return x.Sliced
+	}
+	return false
+}
+
 // Marks change the link's sieve, a Bloom filter of the keys and prefixes that are watched.
 type Marks struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -345,7 +455,7 @@ type Marks struct {
 
 func (x *Marks) Reset() {
 	*x = Marks{}
-	mi := &file_keelhaul_v1_gateway_proto_msgTypes[2]
+	mi := &file_keelhaul_v1_gateway_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -357,7 +467,7 @@ func (x *Marks) String() string {
 func (*Marks) ProtoMessage() {}
 
 func (x *Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_gateway_proto_msgTypes[2]
+	mi := &file_keelhaul_v1_gateway_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -370,7 +480,7 @@ func (x *Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marks.ProtoReflect.Descriptor instead.
 func (*Marks) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_gateway_proto_rawDescGZIP(), []int{2}
+	return file_keelhaul_v1_gateway_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Marks) GetFresh() bool {
@@ -411,22 +521,25 @@ type Downward struct {
 	// Set in the first message, whenever it changes, and every few seconds.
 	Standing *Standing `protobuf:"bytes,4,opt,name=standing,proto3" json:"standing,omitempty"`
 	// Sealed changes, less the keys that do not pass the sieve or that the gateway
-	// may not read. Each has a checksum. There may be gaps.
+	// may not read. Each has a checksum. There may be gaps. Those with events
+	// come in slices, as a Downward that has nothing else.
 	Changes [][]byte `protobuf:"bytes,5,rep,name=changes,proto3" json:"changes,omitempty"`
-	// It comes with changes that have events.
+	// It comes with the last slice of changes that have events.
 	Sealed   *SealedIndex `protobuf:"bytes,6,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	Outcomes []*Outcome   `protobuf:"bytes,7,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
-	// The seal of these outcomes and of later ones, as in Replies.
-	Seal []byte `protobuf:"bytes,8,opt,name=seal,proto3" json:"seal,omitempty"`
 	// An operator wants to know the certificates of the gateway's clients.
-	Census        bool `protobuf:"varint,9,opt,name=census,proto3" json:"census,omitempty"`
+	Census bool `protobuf:"varint,9,opt,name=census,proto3" json:"census,omitempty"`
+	// These are taken before the outcomes.
+	Slices *Slices `protobuf:"bytes,10,opt,name=slices,proto3" json:"slices,omitempty"`
+	// How long ago the gateway's latest bytes came, even if their message is not yet whole.
+	Quiet         uint32 `protobuf:"varint,11,opt,name=quiet,proto3" json:"quiet,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Downward) Reset() {
 	*x = Downward{}
-	mi := &file_keelhaul_v1_gateway_proto_msgTypes[3]
+	mi := &file_keelhaul_v1_gateway_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +551,7 @@ func (x *Downward) String() string {
 func (*Downward) ProtoMessage() {}
 
 func (x *Downward) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_gateway_proto_msgTypes[3]
+	mi := &file_keelhaul_v1_gateway_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +564,7 @@ func (x *Downward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Downward.ProtoReflect.Descriptor instead.
 func (*Downward) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_gateway_proto_rawDescGZIP(), []int{3}
+	return file_keelhaul_v1_gateway_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Downward) GetBeat() uint64 {
@@ -503,18 +616,25 @@ func (x *Downward) GetOutcomes() []*Outcome {
 	return nil
 }
 
-func (x *Downward) GetSeal() []byte {
-	if x != nil {
-		return x.Seal
-	}
-	return nil
-}
-
 func (x *Downward) GetCensus() bool {
 	if x != nil {
 		return x.Census
 	}
 	return false
+}
+
+func (x *Downward) GetSlices() *Slices {
+	if x != nil {
+		return x.Slices
+	}
+	return nil
+}
+
+func (x *Downward) GetQuiet() uint32 {
+	if x != nil {
+		return x.Quiet
+	}
+	return 0
 }
 
 // A SealedIndex is a seal on a state at or after an index.
@@ -529,7 +649,7 @@ type SealedIndex struct {
 
 func (x *SealedIndex) Reset() {
 	*x = SealedIndex{}
-	mi := &file_keelhaul_v1_gateway_proto_msgTypes[4]
+	mi := &file_keelhaul_v1_gateway_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +661,7 @@ func (x *SealedIndex) String() string {
 func (*SealedIndex) ProtoMessage() {}
 
 func (x *SealedIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_gateway_proto_msgTypes[4]
+	mi := &file_keelhaul_v1_gateway_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +674,7 @@ func (x *SealedIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedIndex.ProtoReflect.Descriptor instead.
 func (*SealedIndex) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_gateway_proto_rawDescGZIP(), []int{4}
+	return file_keelhaul_v1_gateway_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SealedIndex) GetEpoch() uint64 {
@@ -585,15 +705,19 @@ type Outcome struct {
 	Wrapped []byte `protobuf:"bytes,2,opt,name=wrapped,proto3" json:"wrapped,omitempty"`
 	Fate    Fate   `protobuf:"varint,3,opt,name=fate,proto3,enum=keelhaul.v1.Fate" json:"fate,omitempty"`
 	// For any other fate: that in words, and a checksum that ties it to the request.
-	Reason        string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
-	Check         uint64 `protobuf:"fixed64,5,opt,name=check,proto3" json:"check,omitempty"`
+	Reason string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	Check  uint64 `protobuf:"fixed64,5,opt,name=check,proto3" json:"check,omitempty"`
+	// The wrapped response has come in slices.
+	Sliced bool `protobuf:"varint,6,opt,name=sliced,proto3" json:"sliced,omitempty"`
+	// The seal of this reply and of later ones, as in Replies.
+	Seal          []byte `protobuf:"bytes,7,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_keelhaul_v1_gateway_proto_msgTypes[5]
+	mi := &file_keelhaul_v1_gateway_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +729,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_gateway_proto_msgTypes[5]
+	mi := &file_keelhaul_v1_gateway_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +742,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_gateway_proto_rawDescGZIP(), []int{5}
+	return file_keelhaul_v1_gateway_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -656,6 +780,20 @@ func (x *Outcome) GetCheck() uint64 {
 	return 0
 }
 
+func (x *Outcome) GetSliced() bool {
+	if x != nil {
+		return x.Sliced
+	}
+	return false
+}
+
+func (x *Outcome) GetSeal() []byte {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
 type Standing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in the headers of Keelhaul.Stream.
@@ -681,6 +819,8 @@ type Standing struct {
 	Attached bool `protobuf:"varint,12,opt,name=attached,proto3" json:"attached,omitempty"`
 	// About how long its latest batches took.
 	Wait uint32 `protobuf:"varint,13,opt,name=wait,proto3" json:"wait,omitempty"`
+	// The link's version. The gateway ends a link of any other.
+	Version uint32 `protobuf:"varint,14,opt,name=version,proto3" json:"version,omitempty"`
 	// How many sites have had this group's id before. Unless it is 0, check is of the group, a slash and this in decimal.
 	Succession    uint32 `protobuf:"varint,20,opt,name=succession,proto3" json:"succession,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -689,7 +829,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_keelhaul_v1_gateway_proto_msgTypes[6]
+	mi := &file_keelhaul_v1_gateway_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +841,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_gateway_proto_msgTypes[6]
+	mi := &file_keelhaul_v1_gateway_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +854,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_gateway_proto_rawDescGZIP(), []int{6}
+	return file_keelhaul_v1_gateway_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Standing) GetGroup() string {
@@ -808,6 +948,13 @@ func (x *Standing) GetWait() uint32 {
 	return 0
 }
 
+func (x *Standing) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 func (x *Standing) GetSuccession() uint32 {
 	if x != nil {
 		return x.Succession
@@ -827,7 +974,7 @@ type JudgeRequest struct {
 
 func (x *JudgeRequest) Reset() {
 	*x = JudgeRequest{}
-	mi := &file_keelhaul_v1_gateway_proto_msgTypes[7]
+	mi := &file_keelhaul_v1_gateway_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +986,7 @@ func (x *JudgeRequest) String() string {
 func (*JudgeRequest) ProtoMessage() {}
 
 func (x *JudgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_gateway_proto_msgTypes[7]
+	mi := &file_keelhaul_v1_gateway_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +999,7 @@ func (x *JudgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeRequest.ProtoReflect.Descriptor instead.
 func (*JudgeRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_gateway_proto_rawDescGZIP(), []int{7}
+	return file_keelhaul_v1_gateway_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *JudgeRequest) GetPresented() [][]byte {
@@ -884,7 +1031,7 @@ type JudgeResponse struct {
 
 func (x *JudgeResponse) Reset() {
 	*x = JudgeResponse{}
-	mi := &file_keelhaul_v1_gateway_proto_msgTypes[8]
+	mi := &file_keelhaul_v1_gateway_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +1043,7 @@ func (x *JudgeResponse) String() string {
 func (*JudgeResponse) ProtoMessage() {}
 
 func (x *JudgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_gateway_proto_msgTypes[8]
+	mi := &file_keelhaul_v1_gateway_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +1056,7 @@ func (x *JudgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeResponse.ProtoReflect.Descriptor instead.
 func (*JudgeResponse) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_gateway_proto_rawDescGZIP(), []int{8}
+	return file_keelhaul_v1_gateway_proto_rawDescGZIP(), []int{9}
 }
 
 type ReportRequest struct {
@@ -923,7 +1070,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_keelhaul_v1_gateway_proto_msgTypes[9]
+	mi := &file_keelhaul_v1_gateway_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1082,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_gateway_proto_msgTypes[9]
+	mi := &file_keelhaul_v1_gateway_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1095,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_gateway_proto_rawDescGZIP(), []int{9}
+	return file_keelhaul_v1_gateway_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReportRequest) GetListings() []byte {
@@ -973,7 +1120,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_keelhaul_v1_gateway_proto_msgTypes[10]
+	mi := &file_keelhaul_v1_gateway_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1132,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_gateway_proto_msgTypes[10]
+	mi := &file_keelhaul_v1_gateway_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,14 +1145,14 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_gateway_proto_rawDescGZIP(), []int{10}
+	return file_keelhaul_v1_gateway_proto_rawDescGZIP(), []int{11}
 }
 
 var File_keelhaul_v1_gateway_proto protoreflect.FileDescriptor
 
 const file_keelhaul_v1_gateway_proto_rawDesc = "" +
 	"\n" +
-	"\x19keelhaul/v1/gateway.proto\x12\vkeelhaul.v1\"\xba\x02\n" +
+	"\x19keelhaul/v1/gateway.proto\x12\vkeelhaul.v1\"\x81\x03\n" +
 	"\x06Upward\x12(\n" +
 	"\x05marks\x18\x01 \x01(\v2\x12.keelhaul.v1.MarksR\x05marks\x123\n" +
 	"\tenvelopes\x18\x02 \x03(\v2\x15.keelhaul.v1.EnvelopeR\tenvelopes\x12\x12\n" +
@@ -1017,7 +1164,15 @@ const file_keelhaul_v1_gateway_proto_rawDesc = "" +
 	"\aawaited\x18\b \x03(\x04R\aawaited\x12\x16\n" +
 	"\x06permit\x18\t \x01(\rR\x06permit\x12\x12\n" +
 	"\x04rest\x18\n" +
-	" \x01(\rR\x04rest\"\xc6\x01\n" +
+	" \x01(\rR\x04rest\x12+\n" +
+	"\x06slices\x18\v \x01(\v2\x13.keelhaul.v1.SlicesR\x06slices\x12\x18\n" +
+	"\aversion\x18\f \x01(\rR\aversion\"\x7f\n" +
+	"\x06Slices\x12\x12\n" +
+	"\x04body\x18\x01 \x01(\fR\x04body\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
+	"\x05taken\x18\x03 \x01(\x04R\x05taken\x12\x18\n" +
+	"\adropped\x18\x04 \x03(\x04R\adropped\x12\x19\n" +
+	"\btaken_at\x18\x05 \x01(\x03R\atakenAt\"\xde\x01\n" +
 	"\bEnvelope\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awrapped\x18\x02 \x01(\fR\awrapped\x12\x12\n" +
@@ -1027,12 +1182,14 @@ const file_keelhaul_v1_gateway_proto_rawDesc = "" +
 	"\x04life\x18\x06 \x01(\rR\x04life\x12\x12\n" +
 	"\x04left\x18\a \x01(\rR\x04left\x12\x14\n" +
 	"\x05proof\x18\b \x01(\fR\x05proof\x12\x10\n" +
-	"\x03age\x18\t \x01(\rR\x03age\"[\n" +
+	"\x03age\x18\t \x01(\rR\x03age\x12\x16\n" +
+	"\x06sliced\x18\n" +
+	" \x01(\bR\x06sliced\"[\n" +
 	"\x05Marks\x12\x14\n" +
 	"\x05fresh\x18\x01 \x01(\bR\x05fresh\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\fR\x05whole\x12\x14\n" +
 	"\x05added\x18\x03 \x03(\x06R\x05added\x12\x10\n" +
-	"\x03sum\x18\x04 \x01(\x06R\x03sum\"\xa5\x02\n" +
+	"\x03sum\x18\x04 \x01(\x06R\x03sum\"\xda\x02\n" +
 	"\bDownward\x12\x12\n" +
 	"\x04beat\x18\x01 \x01(\x04R\x04beat\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\x04R\x05heard\x12\x12\n" +
@@ -1040,19 +1197,23 @@ const file_keelhaul_v1_gateway_proto_rawDesc = "" +
 	"\bstanding\x18\x04 \x01(\v2\x15.keelhaul.v1.StandingR\bstanding\x12\x18\n" +
 	"\achanges\x18\x05 \x03(\fR\achanges\x120\n" +
 	"\x06sealed\x18\x06 \x01(\v2\x18.keelhaul.v1.SealedIndexR\x06sealed\x120\n" +
-	"\boutcomes\x18\a \x03(\v2\x14.keelhaul.v1.OutcomeR\boutcomes\x12\x12\n" +
-	"\x04seal\x18\b \x01(\fR\x04seal\x12\x16\n" +
-	"\x06census\x18\t \x01(\bR\x06census\"M\n" +
+	"\boutcomes\x18\a \x03(\v2\x14.keelhaul.v1.OutcomeR\boutcomes\x12\x16\n" +
+	"\x06census\x18\t \x01(\bR\x06census\x12+\n" +
+	"\x06slices\x18\n" +
+	" \x01(\v2\x13.keelhaul.v1.SlicesR\x06slices\x12\x14\n" +
+	"\x05quiet\x18\v \x01(\rR\x05quietJ\x04\b\b\x10\t\"M\n" +
 	"\vSealedIndex\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04seal\x18\x03 \x01(\fR\x04seal\"\x88\x01\n" +
+	"\x04seal\x18\x03 \x01(\fR\x04seal\"\xb4\x01\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awrapped\x18\x02 \x01(\fR\awrapped\x12%\n" +
 	"\x04fate\x18\x03 \x01(\x0e2\x11.keelhaul.v1.FateR\x04fate\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x14\n" +
-	"\x05check\x18\x05 \x01(\x06R\x05check\"\xe4\x02\n" +
+	"\x05check\x18\x05 \x01(\x06R\x05check\x12\x16\n" +
+	"\x06sliced\x18\x06 \x01(\bR\x06sliced\x12\x12\n" +
+	"\x04seal\x18\a \x01(\fR\x04seal\"\xfe\x02\n" +
 	"\bStanding\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x14\n" +
 	"\x05check\x18\x02 \x01(\tR\x05check\x12\x12\n" +
@@ -1067,7 +1228,8 @@ const file_keelhaul_v1_gateway_proto_rawDesc = "" +
 	" \x03(\tR\amembers\x12\x1a\n" +
 	"\bmajority\x18\v \x01(\rR\bmajority\x12\x1a\n" +
 	"\battached\x18\f \x01(\bR\battached\x12\x12\n" +
-	"\x04wait\x18\r \x01(\rR\x04wait\x12\x1e\n" +
+	"\x04wait\x18\r \x01(\rR\x04wait\x12\x18\n" +
+	"\aversion\x18\x0e \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
 	"succession\x18\x14 \x01(\rR\n" +
 	"succession\"a\n" +
@@ -1109,40 +1271,43 @@ func file_keelhaul_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_keelhaul_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelhaul_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_keelhaul_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_keelhaul_v1_gateway_proto_goTypes = []any{
 	(Fate)(0),              // 0: keelhaul.v1.Fate
 	(*Upward)(nil),         // 1: keelhaul.v1.Upward
-	(*Envelope)(nil),       // 2: keelhaul.v1.Envelope
-	(*Marks)(nil),          // 3: keelhaul.v1.Marks
-	(*Downward)(nil),       // 4: keelhaul.v1.Downward
-	(*SealedIndex)(nil),    // 5: keelhaul.v1.SealedIndex
-	(*Outcome)(nil),        // 6: keelhaul.v1.Outcome
-	(*Standing)(nil),       // 7: keelhaul.v1.Standing
-	(*JudgeRequest)(nil),   // 8: keelhaul.v1.JudgeRequest
-	(*JudgeResponse)(nil),  // 9: keelhaul.v1.JudgeResponse
-	(*ReportRequest)(nil),  // 10: keelhaul.v1.ReportRequest
-	(*ReportResponse)(nil), // 11: keelhaul.v1.ReportResponse
+	(*Slices)(nil),         // 2: keelhaul.v1.Slices
+	(*Envelope)(nil),       // 3: keelhaul.v1.Envelope
+	(*Marks)(nil),          // 4: keelhaul.v1.Marks
+	(*Downward)(nil),       // 5: keelhaul.v1.Downward
+	(*SealedIndex)(nil),    // 6: keelhaul.v1.SealedIndex
+	(*Outcome)(nil),        // 7: keelhaul.v1.Outcome
+	(*Standing)(nil),       // 8: keelhaul.v1.Standing
+	(*JudgeRequest)(nil),   // 9: keelhaul.v1.JudgeRequest
+	(*JudgeResponse)(nil),  // 10: keelhaul.v1.JudgeResponse
+	(*ReportRequest)(nil),  // 11: keelhaul.v1.ReportRequest
+	(*ReportResponse)(nil), // 12: keelhaul.v1.ReportResponse
 }
 var file_keelhaul_v1_gateway_proto_depIdxs = []int32{
-	3,  // 0: keelhaul.v1.Upward.marks:type_name -> keelhaul.v1.Marks
-	2,  // 1: keelhaul.v1.Upward.envelopes:type_name -> keelhaul.v1.Envelope
-	8,  // 2: keelhaul.v1.Upward.shown:type_name -> keelhaul.v1.JudgeRequest
-	7,  // 3: keelhaul.v1.Downward.standing:type_name -> keelhaul.v1.Standing
-	5,  // 4: keelhaul.v1.Downward.sealed:type_name -> keelhaul.v1.SealedIndex
-	6,  // 5: keelhaul.v1.Downward.outcomes:type_name -> keelhaul.v1.Outcome
-	0,  // 6: keelhaul.v1.Outcome.fate:type_name -> keelhaul.v1.Fate
-	1,  // 7: keelhaul.v1.Gateways.Link:input_type -> keelhaul.v1.Upward
-	8,  // 8: keelhaul.v1.Gateways.Judge:input_type -> keelhaul.v1.JudgeRequest
-	10, // 9: keelhaul.v1.Gateways.Report:input_type -> keelhaul.v1.ReportRequest
-	4,  // 10: keelhaul.v1.Gateways.Link:output_type -> keelhaul.v1.Downward
-	9,  // 11: keelhaul.v1.Gateways.Judge:output_type -> keelhaul.v1.JudgeResponse
-	11, // 12: keelhaul.v1.Gateways.Report:output_type -> keelhaul.v1.ReportResponse
-	10, // [10:13] is the sub-list for method output_type
-	7,  // [7:10] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	4,  // 0: keelhaul.v1.Upward.marks:type_name -> keelhaul.v1.Marks
+	3,  // 1: keelhaul.v1.Upward.envelopes:type_name -> keelhaul.v1.Envelope
+	9,  // 2: keelhaul.v1.Upward.shown:type_name -> keelhaul.v1.JudgeRequest
+	2,  // 3: keelhaul.v1.Upward.slices:type_name -> keelhaul.v1.Slices
+	8,  // 4: keelhaul.v1.Downward.standing:type_name -> keelhaul.v1.Standing
+	6,  // 5: keelhaul.v1.Downward.sealed:type_name -> keelhaul.v1.SealedIndex
+	7,  // 6: keelhaul.v1.Downward.outcomes:type_name -> keelhaul.v1.Outcome
+	2,  // 7: keelhaul.v1.Downward.slices:type_name -> keelhaul.v1.Slices
+	0,  // 8: keelhaul.v1.Outcome.fate:type_name -> keelhaul.v1.Fate
+	1,  // 9: keelhaul.v1.Gateways.Link:input_type -> keelhaul.v1.Upward
+	9,  // 10: keelhaul.v1.Gateways.Judge:input_type -> keelhaul.v1.JudgeRequest
+	11, // 11: keelhaul.v1.Gateways.Report:input_type -> keelhaul.v1.ReportRequest
+	5,  // 12: keelhaul.v1.Gateways.Link:output_type -> keelhaul.v1.Downward
+	10, // 13: keelhaul.v1.Gateways.Judge:output_type -> keelhaul.v1.JudgeResponse
+	12, // 14: keelhaul.v1.Gateways.Report:output_type -> keelhaul.v1.ReportResponse
+	12, // [12:15] is the sub-list for method output_type
+	9,  // [9:12] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_keelhaul_v1_gateway_proto_init() }
@@ -1156,7 +1321,7 @@ func file_keelhaul_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelhaul_v1_gateway_proto_rawDesc), len(file_keelhaul_v1_gateway_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

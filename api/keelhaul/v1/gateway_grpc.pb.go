@@ -32,8 +32,8 @@ const (
 // Under TLS it needs a gateway's certificate. All times are in milliseconds.
 type GatewaysClient interface {
 	// Link carries a gateway's requests up, and their outcomes, the changes that
-	// it watches and the replica's standing down. The replica speaks first, and
-	// then at least ten times a second, unless it is told to rest.
+	// it watches and the replica's standing down. The gateway begins with its version.
+	// The replica then speaks at least ten times a second, unless it is told to rest.
 	Link(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Upward, Downward], error)
 	// Judge presents a client's seals, and fails if replies that came with a later seal must not be sent.
 	Judge(ctx context.Context, in *JudgeRequest, opts ...grpc.CallOption) (*JudgeResponse, error)
@@ -90,8 +90,8 @@ func (c *gatewaysClient) Report(ctx context.Context, in *ReportRequest, opts ...
 // Under TLS it needs a gateway's certificate. All times are in milliseconds.
 type GatewaysServer interface {
 	// Link carries a gateway's requests up, and their outcomes, the changes that
-	// it watches and the replica's standing down. The replica speaks first, and
-	// then at least ten times a second, unless it is told to rest.
+	// it watches and the replica's standing down. The gateway begins with its version.
+	// The replica then speaks at least ten times a second, unless it is told to rest.
 	Link(grpc.BidiStreamingServer[Upward, Downward]) error
 	// Judge presents a client's seals, and fails if replies that came with a later seal must not be sent.
 	Judge(context.Context, *JudgeRequest) (*JudgeResponse, error)

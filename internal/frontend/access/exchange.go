@@ -29,6 +29,8 @@ func (b Bell) Wake() {
 // and no context, so any transport can use it. It serves once.
 type Exchange struct {
 	Request backend.Request
+	// Meanwhile, if set, is called at least twice a second while Run waits.
+	Meanwhile func()
 
 	caller *Caller
 	waker  Waker

@@ -22,6 +22,16 @@ type pendingBatch struct {
 	waiting int
 	// gathered is when the batch's calls began to queue, and sent is when the batch left.
 	gathered, sent time.Time
+	// prolonged is zero, or when [Batcher.Prolong] was last called for one of its calls.
+	prolonged time.Time
+}
+
+// active is when the batch's time began to run.
+func (p *pendingBatch) active() time.Time {
+	if p.prolonged.IsZero() {
+		return p.sent
+	}
+	return p.prolonged
 }
 
 // Cut turns queued requests into batches, one of each kind of write and several of reads, for as long as an outlet
@@ -81,10 +91,10 @@ func (b *Batcher) Pending() int {
 	return len(b.pending)
 }
 
-// pendingBytes is the size of the writes that await their replies.
+// pendingBytes is the size of the writes that await their replies. Those that were prolonged await a link, which clients share fairly.
 func (b *Batcher) pendingBytes() (bytes int) {
 	for _, batch := range b.pending {
-		if !batch.readOnly {
+		if !batch.readOnly && batch.prolonged.IsZero() {
 			bytes += batch.bytes
 		}
 	}
@@ -93,7 +103,7 @@ func (b *Batcher) pendingBytes() (bytes int) {
 
 // presence says whether a call runs, is refused, or stays in its queue. A renewal undoes nothing, so it waits for no news.
 func (c *call) presence(now time.Time) backend.Presence {
-	if c.sender == nil {
+	if c.sender == nil || c.read {
 		return backend.Waiting
 	}
 	switch presence := c.sender.Presence(); {

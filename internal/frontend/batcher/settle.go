@@ -18,6 +18,17 @@ func (b Batch) Envelope(i int, now time.Time) (_ backend.Request, due time.Time)
 	return backend.Request{Wrapped: c.wrapped, ReadOnly: b.ReadOnly, Renewal: c.renewal, Owner: c.owner, Client: c.client, Arrived: c.began, Proof: c.proof, Sender: c.sender}, due
 }
 
+// Prolong gives one request of a pending batch its whole time anew, because it is making progress. It returns when that ends.
+func (b *Batcher) Prolong(ticket Ticket, i int, now time.Time) (due time.Time) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	due = now.Add(ReplyTimeout)
+	if batch := b.pending[ticket]; batch != nil && i >= 0 && i < len(batch.calls) {
+		batch.prolonged, batch.calls[i].due = now, due
+	}
+	return due
+}
+
 // Settle ends one request of a pending batch. The batch is complete once each has been settled.
 func (b *Batcher) Settle(ticket Ticket, i int, reply backend.Reply, err error) {
 	var done func(backend.Reply, error)
@@ -44,7 +55,7 @@ func (b *Batcher) Settle(ticket Ticket, i int, reply backend.Reply, err error) {
 // retire needs the mutex.
 func (b *Batcher) retire(ticket Ticket, batch *pendingBatch) {
 	delete(b.pending, ticket)
-	if b.add(-1, batch.calls...); batch.answered == 0 {
+	if b.add(-1, batch.calls...); batch.answered == 0 || !batch.prolonged.IsZero() { // whose time says nothing of the group
 		return
 	}
 	if !batch.readOnly {

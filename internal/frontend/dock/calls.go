@@ -11,6 +11,7 @@ import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/batcher"
+	"github.com/keelhaul/keelhaul/internal/frontend/lane"
 	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi"
 	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
@@ -36,14 +37,15 @@ var (
 // calls are a link's requests, and the outcomes that it has yet to send. The backend's goroutines share them.
 type calls struct {
 	link *link
+	// sliced has the calls whose replies are in the lane, and sealSent is the last seal that was sent.
+	sliced   map[uint64]ended
+	sealSent []byte
 
 	mutex    sync.Mutex
 	inFlight map[uint64]*call
 	outbox   []ended
 	bytes    int
-	// seal came with the latest reply to a client, and sealSent is the last that was sent.
-	seal, sealSent []byte
-	closed         bool
+	closed   bool
 }
 
 // A call is one request in the backend's hands.
@@ -52,6 +54,8 @@ type call struct {
 	id      uint64
 	wrapped []byte
 	client  backend.Client
+	// urgent marks a renewal, or a request of the gateway's own. A short reply to it waits for no turn.
+	urgent bool
 	// By the link's clock, a write must start before stale, and before permitted. Later words raise that.
 	echo, stale time.Duration
 	permitted   atomic.Int64
@@ -61,11 +65,22 @@ type call struct {
 // ended is a call with its reply, or the lack of one.
 type ended struct {
 	*call
-	reply []byte
-	err   error
+	reply, seal []byte
+	err         error
 }
 
-func (e ended) size() int { return callBytes + len(e.reply) }
+func (e ended) long() bool { return len(e.reply) > lane.Long }
+
+// size is what it adds to a message.
+func (e ended) size() int {
+	if e.long() {
+		return callBytes
+	}
+	return callBytes + len(e.reply)
+}
+
+// cost is what has been charged for it.
+func (e ended) cost() int { return callBytes + len(e.wrapped) + len(e.reply) }
 
 // Presence implements [backend.Sender]. Only the gateway sees the client, so a write starts only under its permit, however long
 // a network or a pause has held either. Once that has lapsed, the client may have written again by another path.
@@ -99,7 +114,7 @@ func (s *calls) permitOf(in *pb.Upward) int64 {
 }
 
 // obey takes the gateway's word on its earlier writes, and starts its new requests.
-func (s *calls) obey(in *pb.Upward) {
+func (s *calls) obey(in *pb.Upward) error {
 	permit := s.permitOf(in)
 	s.mutex.Lock()
 	for _, id := range in.Withdrawn {
@@ -114,8 +129,15 @@ func (s *calls) obey(in *pb.Upward) {
 	}
 	s.mutex.Unlock()
 	for _, envelope := range in.Envelopes {
+		if envelope.Sliced {
+			var whole bool
+			if envelope.Wrapped, whole = s.link.lane.Claim(envelope.Id); !whole || len(envelope.Wrapped) > lane.MaxRequestBytes {
+				return errSlices
+			}
+		}
 		s.start(envelope, in.Echo, permit)
 	}
+	return nil
 }
 
 func (s *calls) start(envelope *pb.Envelope, echo uint64, permit int64) {
@@ -126,7 +148,7 @@ func (s *calls) start(envelope *pb.Envelope, echo uint64, permit int64) {
 		c.client.Source = netip.PrefixFrom(address, min(address.BitLen(), 64))
 	}
 	request, code := classify(envelope, owner)
-	if request.Renewal { // which undoes nothing
+	if c.urgent = request.Renewal || envelope.Name == ownClient; request.Renewal { // which undoes nothing
 		permit = int64(c.stale)
 	}
 	switch c.permitted.Store(permit); {
@@ -173,7 +195,7 @@ func classify(envelope *pb.Envelope, owner kvapi.Owner) (backend.Request, pb.Err
 		}
 	}
 	_, wrapped := kvapi.Author(owner).SplitWritable(envelope.Wrapped)
-	return nativeapi.Inspect(wrapped)
+	return nativeapi.InspectRelayed(wrapped)
 }
 
 // admit charges for a call, even if there is no room to run it.
@@ -203,10 +225,7 @@ func (c *call) finish(reply backend.Reply, err error) {
 	if !s.link.call.Caller().HasRoom(len(reply.Wrapped)) {
 		reply, err = backend.Reply{}, errUnread
 	}
-	if reply.Seal != nil && c.client.Name != "" { // the gateway itself keeps no seal
-		s.seal = reply.Seal
-	}
-	e := ended{c, reply.Wrapped, err}
+	e := ended{c, reply.Wrapped, reply.Seal, err}
 	s.outbox, s.bytes = append(s.outbox, e), s.bytes+e.size()
 	s.link.call.Hold(len(e.reply))
 	s.link.call.Wake()
@@ -218,8 +237,8 @@ func (s *calls) backedUp() bool {
 	return len(s.outbox) > 0 && s.bytes >= maxOutboxBytes
 }
 
-// take moves some outcomes into a message.
-func (s *calls) take(out *pb.Downward) {
+// take moves some outcomes into a message. Replies that may not pass go to the lane, and the gateway's own barriers behind the feed.
+func (s *calls) take(out *pb.Downward, now time.Time) {
 	s.mutex.Lock()
 	count, size := 0, 0
 	for ; count < len(s.outbox) && size < messageBytes; count++ {
@@ -229,25 +248,71 @@ func (s *calls) take(out *pb.Downward) {
 	if s.outbox, s.bytes = s.outbox[count:], s.bytes-size; len(s.outbox) == 0 {
 		s.outbox, s.bytes = nil, 0
 	}
-	if count > 0 && string(s.seal) != string(s.sealSent) {
-		out.Seal, s.sealSent = s.seal, s.seal
-	}
 	s.mutex.Unlock()
+	released := 0
 	for _, e := range taken {
-		out.Outcomes, size = append(out.Outcomes, s.outcomeOf(e)), size+len(e.wrapped)
+		if e.long() || e.err == nil && !e.urgent && !s.link.lane.Passes(e.client.Name, len(e.reply), now) {
+			s.slice(e, now)
+			continue
+		}
+		released += e.cost()
+		if index, is := e.barrier(); is && len(s.link.feed.barriers) < maxCalls {
+			s.link.feed.await(index, s.outcomeOf(e))
+		} else {
+			out.Outcomes = append(out.Outcomes, s.outcomeOf(e))
+		}
 	}
 	clear(taken)
-	s.link.call.Hold(-size)
+	s.link.call.Hold(-released)
+}
+
+// barrier returns the index that the reply tells the gateway's watches to reach, if it does.
+func (e ended) barrier() (index uint64, is bool) {
+	if e.err != nil || e.client.Name != "" || len(e.reply) > smallReplyBytes {
+		return 0, false
+	}
+	response, _ := pb.UnwrapResponse(e.reply, e.wrapped) // what cannot be opened is no status
+	return response.GetHeader().GetIndex(), response.GetStatus() != nil
+}
+
+func (s *calls) slice(e ended, now time.Time) {
+	if s.sliced == nil {
+		s.sliced = map[uint64]ended{}
+	}
+	s.forget([]uint64{e.id})
+	s.sliced[e.id] = e
+	s.link.lane.Send(e.id, e.client.Name, e.reply, now)
+}
+
+// conclude adds the outcomes of the replies whose last slices a message has.
+func (s *calls) conclude(out *pb.Downward, sent []uint64) {
+	for _, id := range sent {
+		if e, is := s.sliced[id]; is {
+			outcome := s.outcomeOf(e)
+			outcome.Wrapped, outcome.Sliced = nil, true
+			out.Outcomes = append(out.Outcomes, outcome)
+		}
+	}
+	s.forget(sent)
+}
+
+// forget lets go of replies that have left the lane.
+func (s *calls) forget(ids []uint64) {
+	for _, id := range ids {
+		if e, is := s.sliced[id]; is {
+			delete(s.sliced, id)
+			s.link.call.Hold(-e.cost())
+		}
+	}
 }
 
 func (s *calls) outcomeOf(e ended) *pb.Outcome {
 	if e.err == nil {
-		if e.client.Name == "" && len(e.reply) <= smallReplyBytes {
-			if response, _ := pb.UnwrapResponse(e.reply, e.wrapped); response.GetStatus() != nil {
-				s.link.feed.awaited = response.GetHeader().GetIndex()
-			}
+		outcome := &pb.Outcome{Id: e.id, Wrapped: e.reply}
+		if e.seal != nil && e.client.Name != "" && string(e.seal) != string(s.sealSent) { // the gateway itself keeps no seal
+			outcome.Seal, s.sealSent = e.seal, e.seal
 		}
-		return &pb.Outcome{Id: e.id, Wrapped: e.reply}
+		return outcome
 	}
 	outcome := &pb.Outcome{Id: e.id, Fate: s.fateOf(e), Reason: e.err.Error()}
 	outcome.Check = outcome.CheckFor(e.wrapped)

@@ -1,7 +1,8 @@
 // Package dock is a replica's end of the links from gateways. Package remote is the other end.
 //
 // A link has three streams in one call: requests and their outcomes (calls.go), the changes that the
-// gateway watches (feed.go), and the replica's standing (link.go). Package access decides what a gateway may do.
+// gateway watches (feed.go), and the replica's standing (link.go). What is long goes by package lane.
+// Package access decides what a gateway may do.
 package dock
 
 import (

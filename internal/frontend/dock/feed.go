@@ -2,13 +2,13 @@ package dock
 
 import (
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
-	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/sieve"
 	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
@@ -38,12 +38,17 @@ type feed struct {
 	events bool
 	// awaited is an index that the gateway has been told, and expects the feed to reach.
 	awaited uint64
+	// barriers are the replies that have told it so. They go behind the entries that came before them.
+	barriers []*pb.Outcome
+	delivery
 
 	// The backend's goroutine shares the rest.
 	mutex     sync.Mutex
 	listening bool
 	entries   [][]byte
 	bytes     int
+	// offered is when the first of the entries came.
+	offered time.Time
 }
 
 func (f *feed) mark(marks *pb.Marks) error {
@@ -70,6 +75,9 @@ func (f *feed) offer(entry []byte) bool {
 	if !f.listening || len(f.entries) >= maxEntries || f.bytes >= maxEntriesBytes {
 		return false
 	}
+	if len(f.entries) == 0 {
+		f.offered = time.Now()
+	}
 	f.entries, f.bytes = append(f.entries, entry), f.bytes+len(entry)
 	return true
 }
@@ -78,7 +86,7 @@ func (f *feed) offer(entry []byte) bool {
 func (f *feed) sift(caller *access.Caller) (urgent bool, _ error) {
 	f.mutex.Lock()
 	entries := f.entries
-	f.entries, f.bytes = nil, 0
+	f.entries, f.bytes, f.since = nil, 0, f.offered
 	f.mutex.Unlock()
 	if len(entries) > 0 {
 		readable := caller.Readable()
@@ -127,14 +135,4 @@ func (f *feed) add(entry []byte, passes func(key []byte) bool) {
 // leadsTo reports whether two runs of revisions are one. Changes without a revision stand for a gap.
 func leadsTo(before, after kvapi.Changes) bool {
 	return before.Epoch == after.Epoch && before.First <= before.Last && after.First <= after.Last && before.Last+1 == after.First
-}
-
-// take moves the pieces into a message.
-func (f *feed) take(out *pb.Downward, from backend.Backend) {
-	if f.events {
-		out.Sealed = &pb.SealedIndex{Epoch: f.latest.Epoch, Index: f.latest.Last, Seal: from.Seal(f.latest.Epoch, f.latest.Last)}
-	}
-	if out.Changes, f.pieces, f.events = f.pieces, nil, false; f.latest.Last >= f.awaited {
-		f.awaited = 0
-	}
 }

@@ -11,6 +11,7 @@ import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/lane"
 	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi"
 	"github.com/keelhaul/keelhaul/internal/frontend/rpc"
 )
@@ -24,9 +25,17 @@ const (
 	longestSilence = 15 * time.Second
 	// maxHeld is the messages of about a second.
 	maxHeld = 1024
+	// maxUnclaimedBytes is more than a gateway's own batcher admits.
+	maxUnclaimedBytes = 96 << 20
+	// A gateway names its version with its first bytes. After versionWait it is taken to have none.
+	versionWait = 3 * time.Second
 )
 
-var errSilent = status.Error(codes.Unavailable, "the gateway has been silent")
+var (
+	errSilent  = status.Error(codes.Unavailable, "the gateway has been silent")
+	errVersion = status.Error(codes.FailedPrecondition, "this gateway and the replica are of different releases; upgrade the older one")
+	errSlices  = status.Error(codes.DataLoss, "the gateway's slices do not add up")
+)
 
 // A link is the handler of one call of Link.
 //
@@ -41,9 +50,14 @@ type link struct {
 	// failure ends the link at its next step.
 	failure error
 
+	// greeted is set once the gateway has named its version. Until then nothing is said.
+	greeted bool
 	// heard is the gateway's clock in the message that came at heardAt.
 	heard            uint64
 	heardAt, spokeAt time.Time
+	// arriving is how much of the next message had come at stirredAt, when the latest bytes did.
+	arriving  int
+	stirredAt time.Time
 	// rest replaces beatInterval if it is longer.
 	rest time.Duration
 	// told is the standing that was sent at toldAt, without its time and members.
@@ -59,6 +73,7 @@ type link struct {
 
 	calls calls
 	feed  feed
+	lane  lane.Lane
 }
 
 type heldMessage struct {
@@ -67,11 +82,11 @@ type heldMessage struct {
 }
 
 func newLink(d *Dock, call *rpc.Call) *link {
-	l := &link{dock: d, call: call, opened: time.Now(), heardAt: time.Now(), alarm: time.AfterFunc(lookInterval, call.Wake)}
+	l := &link{dock: d, call: call, opened: time.Now(), stirredAt: time.Now(), alarm: time.AfterFunc(lookInterval, call.Wake)}
 	if l.calls.link = l; !call.Caller().IsGateway() {
 		l.failure = errNoGateway
-	} else {
-		l.failure = d.enter(l)
+	} else if l.failure = d.enter(l); l.failure == nil {
+		call.Widen()
 	}
 	return l
 }
@@ -92,8 +107,12 @@ func (l *link) Receive(m rpc.Message) bool {
 		l.failure = rpc.Undecodable(err)
 		return true
 	}
+	if l.greeted = l.greeted || in.Version == pb.LinkVersion; !l.greeted {
+		l.failure = errVersion
+		return true
+	}
 	l.heard, l.heardAt, l.rest = in.Sent, time.Now(), time.Duration(in.Rest)*time.Millisecond
-	if in.Shown != nil && l.verdict == nil && l.feed.sieve == nil {
+	if l.stirredAt = l.heardAt; in.Shown != nil && l.verdict == nil && l.feed.sieve == nil {
 		l.judge(in.Shown)
 	}
 	if l.verdict == nil {
@@ -142,12 +161,22 @@ func (l *link) take(in *pb.Upward) {
 			l.dock.config.Backend.Present(seal)
 		}
 	}
-	l.calls.obey(in)
+	held := l.lane.Held()
+	if in.Slices != nil {
+		if _, err := l.lane.Take(in.Slices, time.Now()); err != nil || l.lane.Held() > maxUnclaimedBytes {
+			l.failure = errSlices
+			return
+		}
+		l.calls.forget(in.Slices.Dropped)
+	}
+	l.failure = l.calls.obey(in)
+	l.call.Hold(l.lane.Held() - held)
 }
 
 func (l *link) mark(marks *pb.Marks) error {
 	if l.feed.sieve == nil {
 		l.dock.attach(l)
+		l.lane.Probe()
 		l.call.Caller().Occupy(sieveBytes)
 	}
 	return l.feed.mark(marks)
@@ -157,7 +186,10 @@ func (l *link) mark(marks *pb.Marks) error {
 func (l *link) Step() {
 	l.obeyVerdict()
 	now := time.Now()
-	for !l.call.Backlogged() && l.objection(now) == nil && l.speak(now) {
+	if arriving := l.call.Arriving(); arriving != l.arriving {
+		l.arriving, l.stirredAt = arriving, now
+	}
+	for l.greeted && !l.call.Backlogged() && l.objection(now) == nil && l.speak(now) {
 	}
 	if err := l.objection(now); err != nil {
 		l.close(err)
@@ -176,8 +208,10 @@ func (l *link) objection(now time.Time) error {
 		return errUnfilled
 	case l.failure != nil:
 		return l.failure
-	case l.call.Closed() || l.call.Ended() != nil || now.Sub(l.heardAt).Abs() > longestSilence:
+	case l.call.Closed() || l.call.Ended() != nil || now.Sub(l.stirredAt).Abs() > longestSilence:
 		return errSilent
+	case !l.greeted && now.Sub(l.opened).Abs() > versionWait:
+		return errVersion
 	}
 	return nil
 }
@@ -185,15 +219,19 @@ func (l *link) objection(now time.Time) error {
 // speak sends a message if one is due, and reports whether it did.
 func (l *link) speak(now time.Time) bool {
 	out := &pb.Downward{Standing: l.news(now)}
-	l.calls.take(out)
-	urgent, err := l.feed.sift(l.call.Caller())
+	l.calls.take(out, now)
+	urgent, err := l.feed.advance(&l.lane, l.call.Caller(), now)
 	if l.failure = err; err != nil {
 		return false
 	}
-	if !urgent && out.Standing == nil && len(out.Outcomes) == 0 && now.Sub(l.spokeAt).Abs() < l.interval() {
+	var sent []uint64
+	out.Slices, sent = l.lane.Cut(now)
+	if !urgent && out.Slices == nil && out.Standing == nil && len(out.Outcomes) == 0 && now.Sub(l.spokeAt).Abs() < l.interval() {
 		return false
 	}
-	l.feed.take(out, l.dock.config.Backend)
+	l.calls.conclude(out, sent)
+	l.feed.take(out, &l.lane, l.dock.config.Backend)
+	out.Quiet = uint32(now.Sub(l.stirredAt).Milliseconds())
 	out.Beat, out.Heard, out.Held = uint64(l.clock(now).Milliseconds()), l.heard, uint32(now.Sub(l.heardAt).Milliseconds())
 	l.spokeAt, out.Census = now, l.censusDue.Swap(false)
 	l.call.Send(out, nil)
@@ -210,7 +248,7 @@ func (l *link) news(now time.Time) *pb.Standing {
 	s := &pb.Standing{
 		Group: name, Succession: config.Succession, Check: pb.SiteCheck(config.Native.Group(), config.Succession), Seat: int32(group.Self), Leader: int32(group.Leader),
 		Weary: config.Weary(), Gateways: uint32(len(l.dock.Gateways())), Manifest: uint32(manifest), Attached: l.feed.sieve != nil,
-		Wait: uint32(config.Wait().Milliseconds()),
+		Wait: uint32(config.Wait().Milliseconds()), Version: pb.LinkVersion,
 	}
 	if err := l.trouble(); err != nil {
 		s.Trouble = err.Error()

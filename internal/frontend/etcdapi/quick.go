@@ -62,7 +62,7 @@ func (q *quickCall) Receive(m rpc.Message) bool {
 		q.call.Finish(rpc.ErrCorruptRequest)
 	case err != nil:
 		q.call.Finish(err)
-	case !q.Request.ReadOnly:
+	default:
 		q.Request.Sender = q.call
 	}
 	return true

@@ -49,8 +49,12 @@ func (f *feed) sum() uint64 {
 
 // reach moves a feed on, and leaves a damaged one damaged.
 func (f *feed) reach(s stamp) {
+	f.moveTo(stamp{max(s.epoch, f.reached.epoch), max(s.index, f.reached.index)})
+}
+
+func (f *feed) moveTo(s stamp) {
 	damage := f.checksum ^ f.sum()
-	f.reached = stamp{max(s.epoch, f.reached.epoch), max(s.index, f.reached.index)}
+	f.reached = s
 	f.checksum = damage ^ f.sum()
 }
 
@@ -146,6 +150,7 @@ func (f *feed) sendState() error {
 	for more := true; more && err == nil; {
 		var response *pb.Response
 		page := x
+		page.Meanwhile = f.showLife
 		if response, err = f.exchange(page); err != nil {
 			return err
 		}
@@ -163,6 +168,19 @@ func (f *feed) sendState() error {
 		err = cmp.Or(err, f.sendPage(page, more))
 	}
 	return err
+}
+
+// showLife sends a line with no entries while a page crosses a gateway's link, since clients leave a watch that is silent.
+// Before the first page, the stamp is that of the call's first read.
+func (f *feed) showLife() {
+	if !backend.Crosses(f.backend) {
+		return
+	}
+	if before := f.reached; before.epoch == 0 {
+		f.reach(stampOf(f.header))
+		defer f.moveTo(before)
+	}
+	_ = f.send("state", 0, func(o object) object { return array(o, "entries", nil, object.entry).flag("more", true) }) // The page's lines will fail too.
 }
 
 // sendPage decodes the page again for each line, since no checksum covers the decoded numbers while a line waits.

@@ -30,6 +30,40 @@ func TestWatchSendsTheStateAndThenEachChange(t *testing.T) {
 	})
 }
 
+// thinLink takes seconds for each range.
+type thinLink struct{ backend.Backend }
+
+func (thinLink) Crossing() bool { return true }
+
+func (l thinLink) Submit(request backend.Request, done func(backend.Reply, error)) {
+	var crossing time.Duration
+	if opened, _ := pb.UnwrapRequest(request.Wrapped); opened.GetRange() != nil {
+		crossing = 5 * time.Second
+	}
+	time.AfterFunc(crossing, func() { l.Backend.Submit(request, done) })
+}
+
+func TestAWatchIsNotSilentWhileItsStateCrossesAGatewaysLink(t *testing.T) {
+	play(t, func(s *scene) {
+		const keys = 2 * backend.FirstPageKeys
+		for i := range keys {
+			s.postf("put", `{"key":"%d","value":""}`, i)
+		}
+		s.Service = New(thinLink{s.group}, s.broker)
+		w, entries := s.watch(`{"prefix":""}`), 0
+		for more := true; more; {
+			began := time.Now()
+			line := w.next().has(fmt.Sprintf(`"type":"state","epoch":"1","index":"%d"`, keys+1))
+			if entries, more = entries+len(line.fields["entries"].([]any)), line.fields["more"].(bool); time.Since(began) > 500*time.Millisecond {
+				s.Fatal("it was silent for", time.Since(began))
+			}
+		}
+		if entries != keys {
+			s.Error("it has", entries)
+		}
+	})
+}
+
 func TestLargeStateAndLargeChangeComeInLines(t *testing.T) {
 	play(t, func(s *scene) {
 		const keys = 300

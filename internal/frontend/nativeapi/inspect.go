@@ -56,17 +56,24 @@ const (
 // the log. The state machine decodes and judges it anyway, so here it is only
 // skimmed, which allocates nothing.
 func Inspect(wrapped []byte) (backend.Request, pb.Error) {
-	size := len(wrapped) - pb.ChecksumSize
-	switch {
-	case len(wrapped) > maxRequestBytes:
+	if len(wrapped) > maxRequestBytes {
 		return backend.Request{}, pb.Error_ERROR_REQUEST_TOO_LARGE
-	case size < 0 || checksum.Of(wrapped[:size]) != checksum.Hash(wrapped[size:]):
+	}
+	return InspectRelayed(wrapped)
+}
+
+// InspectRelayed is Inspect for a request that a gateway may have taken by any API. The others allow longer reads.
+func InspectRelayed(wrapped []byte) (backend.Request, pb.Error) {
+	size := len(wrapped) - pb.ChecksumSize
+	if size < 0 || checksum.Of(wrapped[:size]) != checksum.Hash(wrapped[size:]) {
 		return backend.Request{}, pb.Error_ERROR_CHECKSUM
 	}
 	var s skim
 	s.request(wrapped[:size])
 	if s.code == pb.Error_ERROR_NONE && s.ops != 1 {
 		s.code = pb.Error_ERROR_MALFORMED
+	} else if s.writes && len(wrapped) > maxRequestBytes {
+		s.code = pb.Error_ERROR_REQUEST_TOO_LARGE
 	}
 	return backend.Request{Wrapped: wrapped, ReadOnly: !s.writes, Renewal: s.renews, Privileged: s.restores}, s.code
 }

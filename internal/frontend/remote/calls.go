@@ -58,6 +58,9 @@ type call struct {
 	// It was refused, and waits for pause after refused.
 	refused time.Time
 	pause   time.Duration
+	crossing
+	// excused is the part of its age that it has spent on an outage, or in crossing. No queue of the group's caused that.
+	excused time.Duration
 }
 
 // once reports whether it matters when and how often the call is run.
@@ -70,6 +73,14 @@ func (c *call) repeatable() bool {
 	}
 	request, err := pb.UnwrapRequest(c.Wrapped)
 	return err == nil && (kvapi.ReadOnly(request) || request.GetLeaseRenew() != nil)
+}
+
+// sentAt is zero for a call that has been given up.
+func (c *call) sentAt() time.Time {
+	if c == nil {
+		return time.Time{}
+	}
+	return c.sent
 }
 
 func (c *call) left(now time.Time) time.Duration {
@@ -100,10 +111,8 @@ func (c *call) deadline() time.Time {
 // here is it known that they have not been sent. Behind a busy link the batcher keeps them in order.
 func (c *carrier) Takes(bool) bool { return !c.usable() || c.current.wire.backlog() < messageBytes }
 
-// TakesLarge implements [batcher.Outlet].
-func (c *carrier) TakesLarge() bool {
-	return c.usable() && c.current.wire.backlog() < messageBytes/16
-}
+// TakesLarge implements [batcher.Outlet]. They wait in the lane, from which they can be withdrawn.
+func (c *carrier) TakesLarge() bool { return c.usable() }
 
 // Send implements [batcher.Outlet].
 func (c *carrier) Send(batch batcher.Batch) (batcher.Ticket, int) {
@@ -118,12 +127,20 @@ func (c *carrier) Send(batch batcher.Batch) (batcher.Ticket, int) {
 }
 
 func (c *carrier) fail(call *call, err error) {
+	call.stopCrossing()
 	c.world.Settle(call.ticket, call.index, backend.Reply{}, err)
 }
 
 // dispatch sends the calls that may leave. The marks go first, since their watches' barriers may be among those.
 func (c *carrier) dispatch(now time.Time) {
 	l := c.current
+	for _, left := range c.links {
+		if left != l && left.chosen && !left.ended && !left.wire.full() {
+			if slices := left.cut(now); slices != nil {
+				left.send(&pb.Upward{Slices: slices}, now)
+			}
+		}
+	}
 	if l == nil || l.wire.full() {
 		return
 	}
@@ -134,7 +151,10 @@ func (c *carrier) dispatch(now time.Time) {
 	if l.begun {
 		out.Marks = c.marks.news()
 	}
-	if c.usable() && len(c.unsent) > 0 {
+	if c.usable() {
+		c.upload(l, now)
+	}
+	if out.Slices = l.cut(now); c.usable() && len(c.unsent) > 0 {
 		fenced := c.fenced(now)
 		c.unsent = slices.DeleteFunc(c.unsent, func(call *call) bool {
 			if size >= messageBytes {
@@ -147,15 +167,23 @@ func (c *carrier) dispatch(now time.Time) {
 			case presence != backend.Waiting || size == 0 && l.wire.full():
 				return false
 			default:
-				c.ids += idStep
-				out.Envelopes, size = append(out.Envelopes, l.take(call, c.ids, now)), size+envelopeBytes+len(call.Wrapped)
+				if call.passes {
+					call.id = c.nextID()
+				}
+				envelope := l.take(call, now)
+				out.Envelopes, size = append(out.Envelopes, envelope), size+envelopeBytes+len(envelope.Wrapped)+len(envelope.Name)+len(envelope.Proof)
 			}
 			return true
 		})
 	}
-	if size > 0 || out.Marks != nil || len(out.Seals) > 0 || l.clock(now)-l.spoke >= uint64(wordInterval.Milliseconds()) && !l.wire.full() {
+	if size > 0 || out.Slices != nil || out.Marks != nil || len(out.Seals) > 0 || l.clock(now)-l.spoke >= uint64(wordInterval.Milliseconds()) && !l.wire.full() {
 		l.send(out, now)
 	}
+}
+
+func (c *carrier) nextID() uint64 {
+	c.ids += idStep
+	return c.ids
 }
 
 // fenced reports whether a link that was left has a write that may yet start.
@@ -176,7 +204,7 @@ func (c *carrier) fenced(now time.Time) bool {
 // mayTake says whether a call is sent, refused, or stays. The beat that it will echo has come before this look at its client.
 func (l *link) mayTake(call *call, fenced bool, now time.Time) backend.Presence {
 	switch {
-	case now.Sub(call.refused).Abs() < min(call.pause, longestRetry), call.left(now) < l.roundTrip+leastLeft:
+	case !call.ready(l), now.Sub(call.refused).Abs() < min(call.pause, longestRetry), call.left(now) < l.roundTrip+leastLeft:
 		return backend.Unheard
 	case call.ReadOnly:
 		return backend.Waiting
@@ -186,9 +214,13 @@ func (l *link) mayTake(call *call, fenced bool, now time.Time) backend.Presence 
 	return call.presence()
 }
 
-func (l *link) take(call *call, id uint64, now time.Time) *pb.Envelope {
-	envelope := &pb.Envelope{Id: id, Wrapped: call.Wrapped, Owner: uint64(call.Owner), Proof: call.Proof, Left: uint32((call.left(now) - l.roundTrip).Milliseconds())}
-	call.id, call.sent, call.withdrawn, l.calls[id] = id, now, false, call
+func (l *link) take(call *call, now time.Time) *pb.Envelope {
+	envelope := &pb.Envelope{Id: call.id, Wrapped: call.Wrapped, Owner: uint64(call.Owner), Proof: call.Proof, Left: uint32((call.left(now) - l.roundTrip).Milliseconds())}
+	if !call.passes {
+		envelope.Wrapped, envelope.Sliced = nil, true
+	}
+	call.on, call.passes = nil, false
+	call.sent, call.withdrawn, l.calls[call.id] = now, false, call
 	if !call.ReadOnly {
 		life := max(call.deadline().Sub(l.beatAt)-drift, time.Millisecond)
 		if !call.once() {
@@ -200,7 +232,7 @@ func (l *link) take(call *call, id uint64, now time.Time) *pb.Envelope {
 		}
 	}
 	if !call.Arrived.IsZero() {
-		envelope.Age = uint32(min(max(now.Sub(call.Arrived), time.Millisecond), time.Hour).Milliseconds())
+		envelope.Age = uint32(min(max(now.Sub(call.Arrived)-call.excused, time.Millisecond), time.Hour).Milliseconds())
 	}
 	if client := call.Client; client != nil {
 		if envelope.Name = client.Name; call.once() {
@@ -231,6 +263,14 @@ func (c *carrier) conclude(l *link, outcome *pb.Outcome, now time.Time) {
 	if outcome.Fate != pb.Fate_FATE_ANSWERED && outcome.Check != outcome.CheckFor(call.Wrapped) {
 		c.drop(l, errGarbled, now)
 		return
+	}
+	if outcome.Sliced {
+		var whole bool
+		if outcome.Wrapped, whole = l.lane.Claim(outcome.Id); !whole {
+			c.drop(l, errGarbled, now)
+			return
+		}
+		call.on = nil
 	}
 	switch delete(l.calls, outcome.Id); {
 	case outcome.Fate == pb.Fate_FATE_ANSWERED:
@@ -277,6 +317,9 @@ func (c *carrier) takeBack(l *link) {
 		}
 	}
 	c.unsent = append(again, c.unsent...)
+	for _, call := range c.unsent {
+		call.stopCrossing()
+	}
 }
 
 // reviewCalls ends the calls that can wait no longer.
@@ -301,18 +344,18 @@ func (c *carrier) reviewCalls(now time.Time) {
 			}
 		}
 		if !l.ended && !l.wire.full() {
-			l.reviewWrites(l == c.current && l.grade() != dead, now)
+			l.reviewWrites(l == c.current && l.grade() != dead, l.queueing(), now)
 		}
 	}
 }
 
 // reviewWrites withdraws the writes that nobody waits for, and all those of a link that is not in use. The others get
-// new permits, but only once one is late, since the link may be thin.
-func (l *link) reviewWrites(inUse bool, now time.Time) {
+// new permits, but only once one is late, and not within pause of the last, since the link may be thin.
+func (l *link) reviewWrites(inUse bool, pause time.Duration, now time.Time) {
 	var withdrawn, awaited []uint64
 	late := false
 	for id, call := range l.calls {
-		if !call.once() || call.withdrawn {
+		if !call.once() || call.withdrawn || call.on != nil {
 			continue
 		}
 		switch presence := call.presence(); {
@@ -322,8 +365,10 @@ func (l *link) reviewWrites(inUse bool, now time.Time) {
 			awaited, late = append(awaited, id), late || now.Sub(call.sent) > l.quickest
 		}
 	}
-	if !late || l.wire.backlog() >= messageBytes { // behind which a permit would lapse
+	if !late || l.wire.backlog() >= messageBytes || now.Sub(l.permitted).Abs() < pause { // behind a backlog a permit would lapse
 		awaited = nil
+	} else {
+		l.permitted = now
 	}
 	for _, id := range awaited {
 		if call := l.calls[id]; l.lapse(call, now).After(call.stale) {

@@ -18,6 +18,7 @@ type world interface {
 	// connect returns a wire whose events name the link.
 	connect(*link) wire
 	Settle(_ batcher.Ticket, i int, _ backend.Reply, _ error)
+	Prolong(_ batcher.Ticket, i int, now time.Time) (due time.Time)
 	tell(changes [][]byte, sealed *pb.SealedIndex)
 	// report answers a census.
 	report(to pb.GatewaysClient)
@@ -50,6 +51,8 @@ type carrier struct {
 	evidence, path time.Duration
 	// alone is set if clients are told of no other gateway.
 	alone bool
+	// crossing is set if, at the last tick, a call was still crossing that had been prolonged for that.
+	crossing bool
 }
 
 func newCarrier(w world, m *marks, config Config) *carrier {
@@ -69,16 +72,24 @@ func (c *carrier) handle(e event, now time.Time) {
 		c.drop(l, err, now)
 		return
 	}
-	c.seen.noteSeal(e.message.Sealed.GetSeal())
-	c.seen.noteSeal(e.message.Seal)
+	changes, err := c.takeSlices(l, e.message.Slices, now)
+	if err != nil {
+		c.drop(l, err, now)
+		return
+	}
+	c.seen.noteSeal(e.message.Sealed.GetSeal(), time.Time{}, now)
 	// A link that has been left gets no marks, so its changes may lack keys that are watched.
 	if l == c.current {
-		c.world.tell(e.message.Changes, e.message.Sealed)
+		c.world.tell(append(changes, e.message.Changes...), e.message.Sealed)
 	}
 	if e.message.Census {
 		c.world.report(l.wire.judge())
 	}
 	for _, outcome := range e.message.Outcomes {
+		if outcome.Seal != nil {
+			l.seal = outcome.Seal
+			c.seen.noteSeal(l.seal, l.calls[outcome.Id].sentAt(), now)
+		}
 		c.conclude(l, outcome, now)
 	}
 }
@@ -95,6 +106,7 @@ func (c *carrier) tick(now time.Time) error {
 		}
 	}
 	c.choose(now)
+	c.reviewCrossings(now)
 	c.reviewCalls(now)
 	c.links = slices.DeleteFunc(c.links, func(l *link) bool {
 		if l.chosen && l != c.current && len(l.calls) == 0 {
@@ -131,6 +143,7 @@ func (c *carrier) present(seal []byte) {
 func (c *carrier) view() *View {
 	view := &View{Group: c.groupID(), Leader: -1, Moves: c.moves, Trouble: c.trouble(), Outage: c.outage, groupTime: c.groupTime, timeAt: c.timeAt}
 	view.blackout, view.grace = c.evidence > 0, movingTrips*min(c.path, longestRoundTrip)
+	view.crossing = c.crossing
 	if l := c.current; l != nil {
 		view.Replica, view.Seat, view.RoundTrip, view.judge = l.address, int(l.standing.Seat), l.roundTrip, l.wire.judge()
 		view.steady = c.steady()

@@ -70,9 +70,11 @@ func (c *chooser) groupID() uint64 {
 	return id
 }
 
-// vet refuses a replica of another group.
+// vet refuses a replica of another group or release.
 func (c *carrier) vet(l *link) error {
 	switch s := l.standing; {
+	case s != nil && s.Version != pb.LinkVersion:
+		return errVersion
 	case s == nil || s.Check != pb.SiteCheck(s.Group, s.Succession):
 		return errors.New("the group's name was damaged on its way")
 	case c.group != "" && s.Group != c.group:
@@ -83,7 +85,10 @@ func (c *carrier) vet(l *link) error {
 	return nil
 }
 
-var errSucceeded = errors.New("a reserve has taken its site's place")
+var (
+	errSucceeded = errors.New("a reserve has taken its site's place")
+	errVersion   = errors.New("it and this gateway are of different releases; upgrade the older one")
+)
 
 // followSuccessor leaves a site as soon as a later one is heard. A reserve takes no link until it has been filled.
 func (c *carrier) followSuccessor(now time.Time) {
@@ -159,7 +164,7 @@ func (c *carrier) prefers(other *link) bool {
 	if c.slow >= slowFor && c.current.slowerThan(other) {
 		return true
 	}
-	return other.standing.Gateways+2 <= c.current.standing.Gateways && !other.slowerThan(c.current)
+	return other.standing.Gateways+2 <= c.current.standing.Gateways && !other.slowerThan(c.current) && !c.crossing
 }
 
 // best returns nil until the candidates have had time to answer.
@@ -210,6 +215,7 @@ func (c *carrier) move(to *link) {
 	c.current, to.chosen, c.unwell, c.scoutIn = to, true, 0, scoutInterval/2+rand.N(scoutInterval)
 	c.calm, c.slow = 0, 0
 	c.marks.startOver()
+	to.lane.Probe()
 	delete(c.failures, to.address)
 	c.log.Info("using a replica", "address", to.address, "replica", fmt.Sprint("r", to.standing.Seat+1))
 }
@@ -243,6 +249,7 @@ func (c *carrier) unlinked(now time.Time) []string {
 func (c *carrier) open(address string, now time.Time) {
 	l := &link{address: address, opened: now, luck: 2 * rand.Float64(), calls: map[uint64]*call{}}
 	l.wire = c.world.connect(l)
+	l.wire.send(&pb.Upward{Version: pb.LinkVersion}, 0)
 	c.links = append(c.links, l)
 }
 

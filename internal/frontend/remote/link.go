@@ -6,6 +6,7 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/batcher"
+	"github.com/keelhaul/keelhaul/internal/frontend/lane"
 )
 
 const (
@@ -61,6 +62,8 @@ type link struct {
 	beat                uint64
 	beatAt              time.Time
 	seal                []byte
+	// permitted is when its writes last got new permits.
+	permitted time.Time
 	// roundTrip is quick to rise, and quickest slow.
 	roundTrip, quickest time.Duration
 
@@ -69,14 +72,18 @@ type link struct {
 	// long has the long messages that may be on their way. Those that were sent up to queued have waited behind a very long one.
 	long   []longMessage
 	queued uint64
-	// Nothing has come for silent, and nothing has been heard for deaf. They count ticks, so
-	// that a pause of this process is not held against the replica.
+	// No byte has come for silent, and none has been heard for deaf. They count ticks, so that a pause of this process
+	// is not held against the replica. Its word that it has heard may be held up, so deaf is never more than it has said.
 	silent, deaf time.Duration
+	quiet        time.Duration
 	received     uint64
 	// luck breaks ties, so that gateways which move at once do not all choose alike.
 	luck float64
 
 	calls map[uint64]*call
+	lane  lane.Lane
+	// taken is the number of the latest slices that the replica has acknowledged.
+	taken uint64
 }
 
 type longMessage struct {
@@ -89,8 +96,7 @@ func (l *link) patience() time.Duration {
 	return leastPatience + 2*min(max(l.roundTrip, 0), longestRoundTrip)
 }
 
-// deafness is how long the replica may hear nothing new. It hears a message only when that is whole.
-// One that takes longer than a call lasts is of no use, and must not keep renewals waiting behind it.
+// deafness is how long the replica may hear nothing new. It hears bytes only when their frame is whole.
 func (l *link) deafness() time.Duration {
 	var crossing time.Duration
 	for _, m := range l.long {
@@ -105,13 +111,16 @@ func (l *link) permit(now time.Time) time.Duration {
 	return now.Sub(l.beatAt) + min(max(l.quickest, 0), longestRoundTrip)*5/4 + freshLook
 }
 
+// queueing is about how long messages wait on the link. Permits at each tick would add to that, and lapse.
+func (l *link) queueing() time.Duration { return min(l.roundTrip-l.quickest, leastPatience/2) }
+
 func (l *link) clock(now time.Time) uint64 { return uint64(now.Sub(l.opened).Milliseconds()) + 1 }
 
 func (l *link) hear(m *pb.Downward, now time.Time) {
 	if l.beat, l.beatAt, l.silent = m.Beat, now, 0; l.greeted.IsZero() {
 		l.greeted, l.roundTrip, l.quickest = now, now.Sub(l.opened)/2, now.Sub(l.opened)/2
 	}
-	if m.Heard != l.heard {
+	if l.quiet = time.Duration(m.Quiet) * time.Millisecond; m.Heard != l.heard {
 		l.heard, l.deaf = m.Heard, 0
 		l.measure(time.Duration(m.Held)*time.Millisecond, now)
 	}
@@ -120,9 +129,6 @@ func (l *link) hear(m *pb.Downward, now time.Time) {
 	}
 	if members := m.Standing.GetMembers(); members != nil {
 		l.members, l.majority = members, int(m.Standing.Majority)
-	}
-	if m.Seal != nil {
-		l.seal = m.Seal
 	}
 }
 
@@ -148,7 +154,7 @@ func (l *link) tick() {
 	if received := l.wire.received(); received != l.received && l.standing != nil { // part of a long message
 		l.received, l.silent = received, 0
 	}
-	if l.heard == l.spoke {
+	if l.deaf = min(l.deaf, l.quiet); l.heard == l.spoke {
 		l.deaf = 0
 	}
 }
@@ -159,8 +165,13 @@ func (l *link) send(m *pb.Upward, now time.Time) {
 		m.Permit = uint32(l.permit(now).Milliseconds())
 	}
 	size := m.SizeVT()
-	if l.wire.send(m, size); size > thinnest/2 {
-		l.long = append(l.long, longMessage{l.spoke, size})
+	l.wire.send(m, size)
+	l.noteSize(size, now)
+}
+
+func (l *link) noteSize(bytes int, now time.Time) {
+	if bytes > thinnest/2 {
+		l.long = append(l.long, longMessage{l.clock(now), bytes})
 	}
 }
 

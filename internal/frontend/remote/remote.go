@@ -4,6 +4,7 @@
 // One goroutine, [Backend.Run], owns a carrier, which has all the rules and neither goroutines nor sockets:
 //
 //	calls.go     when a request may be sent, sent again, or called unknown
+//	crossing.go  how a long request or reply crosses in slices, and for how long it may
 //	choice.go    which replica to use
 //	link.go      what is known of one link
 //	seen.go      what a new link must not go back from
@@ -96,8 +97,8 @@ type View struct {
 	Trouble error
 	Outage  time.Duration
 
-	steady, blackout bool
-	grace            time.Duration
+	steady, blackout, crossing bool
+	grace                      time.Duration
 	// The group's time was groupTime at timeAt.
 	groupTime, timeAt time.Time
 	judge             pb.GatewaysClient
@@ -137,7 +138,9 @@ func (b *Backend) Run(ctx context.Context, alive func()) error {
 		case <-ctx.Done():
 			return nil
 		case e := <-b.events:
-			c.handle(e, time.Now())
+			if c.handle(e, time.Now()); e.message.GetSlices() != nil {
+				b.Wake() // to acknowledge them, or to send more
+			}
 		case seal := <-b.seals:
 			c.present(seal)
 		case <-ticker.C:
@@ -282,6 +285,9 @@ func (b *Backend) ReportLost(revision int64) {
 
 // Steady implements [backend.Remote].
 func (b *Backend) Steady() bool { return b.View().steady }
+
+// Crossing implements [backend.Distant].
+func (b *Backend) Crossing() bool { return b.View().crossing }
 
 // Blackout implements [backend.Remote].
 func (b *Backend) Blackout() bool { return b.View().blackout }

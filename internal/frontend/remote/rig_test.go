@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend/backendtest"
+	"github.com/keelhaul/keelhaul/internal/frontend/batcher"
 	"github.com/keelhaul/keelhaul/internal/frontend/dock"
 	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi"
 	"github.com/keelhaul/keelhaul/internal/frontend/rpc"
@@ -59,6 +61,10 @@ type replica struct {
 	lingers atomic.Bool
 	// perByte is how long the paths take to carry each byte.
 	perByte atomic.Int64
+	// framed makes them carry bytes in packets, each with its headers.
+	framed atomic.Bool
+	// batcher, if set, takes the requests in place of Submit's stand-in.
+	batcher atomic.Pointer[batcher.Batcher]
 	// wait is what it says that its batches take, and dials counts its connections.
 	wait, dials atomic.Int64
 	trouble     atomic.Pointer[error]
@@ -152,6 +158,10 @@ func (p *replica) Submit(request backend.Request, done func(backend.Reply, error
 	} else if request.Renewal {
 		p.renewals.Add(1)
 	}
+	if b := p.batcher.Load(); b != nil {
+		b.Submit(request, done)
+		return
+	}
 	p.rig.running.Go(func() {
 		p.queue.pass(p.rig.ctx)
 		for request.Sender != nil && request.Sender.Presence() == backend.Unheard && p.rig.ctx.Err() == nil {
@@ -217,6 +227,8 @@ func (r *rig) dial(ctx context.Context, address string) (net.Conn, error) {
 	return own, nil
 }
 
+const packetBytes, headerBytes = 1448, 66
+
 // carry delays one direction. Even its end comes only behind all that was sent.
 func (p *replica) carry(to, from net.Conn, v *valve) {
 	type packet struct {
@@ -244,6 +256,14 @@ func (p *replica) carry(to, from net.Conn, v *valve) {
 		}()
 		for next := range packets {
 			time.Sleep(time.Until(next.due))
+			for ; p.framed.Load() && len(next.data) > packetBytes && p.rig.ctx.Err() == nil; next.data = next.data[packetBytes:] {
+				time.Sleep(time.Duration(p.perByte.Load() * (packetBytes + headerBytes)))
+				v.pass(p.rig.ctx)
+				to.Write(next.data[:packetBytes])
+			}
+			if p.framed.Load() {
+				time.Sleep(time.Duration(p.perByte.Load() * headerBytes))
+			}
 			time.Sleep(time.Duration(p.perByte.Load() * int64(len(next.data))))
 			if v.pass(p.rig.ctx); len(next.data) > 0 {
 				to.Write(next.data)
@@ -320,6 +340,7 @@ func (g *gateway) inUse() *replica {
 
 // A client may leave while its request is under way.
 type client struct {
+	name     string
 	gone     atomic.Bool
 	deadline time.Time
 }
@@ -342,7 +363,7 @@ type result struct {
 func start(to backend.Backend, request *pb.Request, from *client) <-chan result {
 	wrapped, results := pb.WrapRequest(request), make(chan result, 1)
 	to.Submit(backend.Request{
-		Wrapped: wrapped, ReadOnly: kvapi.ReadOnly(request), Renewal: request.GetLeaseRenew() != nil, Client: &backend.Client{Name: "rtu-7"}, Sender: from,
+		Wrapped: wrapped, ReadOnly: kvapi.ReadOnly(request), Renewal: request.GetLeaseRenew() != nil, Client: &backend.Client{Name: cmp.Or(from.name, "rtu-7")}, Sender: from,
 	}, func(reply backend.Reply, err error) {
 		var response *pb.Response
 		if err == nil {

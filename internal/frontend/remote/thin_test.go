@@ -2,12 +2,15 @@ package remote
 
 import (
 	"errors"
+	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/lane"
 )
 
 func TestAWriteMayTakeSecondsToCrossItsLink(t *testing.T) {
@@ -33,21 +36,164 @@ func TestAWriteMayTakeSecondsToCrossItsLink(t *testing.T) {
 	}
 }
 
-// It would take a minute. The link is given up, and the write with it.
-func TestAWriteThatCannotCrossInTimeNeitherAppliesNorHoldsTheLink(t *testing.T) {
+// It takes over a minute.
+func TestALongWriteAppliesOnlyIfItsClientWaitsForIt(t *testing.T) {
+	for _, waits := range []bool{true, false} {
+		story(t, 1, func(r *rig) {
+			g, writer := r.gatewayOver(16_000), new(client)
+			lease, value := r.grant(g, 600), strings.Repeat("v", 1<<20)
+			outcome := start(g, put("k", value), writer)
+			time.Sleep(30 * time.Second)
+			began := time.Now()
+			if r.must(do(g, renew(lease)).err); time.Since(began) > 500*ms || !g.Crossing() {
+				t.Errorf("a renewal took %v meanwhile, and that it is crossing is %v", time.Since(began), g.Crossing())
+			}
+			writer.gone.Store(!waits)
+			err := (<-outcome).err
+			time.Sleep(2 * time.Minute)
+			if applied := r.value("k") == value; applied != waits || waits && err != nil || !waits && !errors.Is(err, backend.ErrRefused) || g.Crossing() {
+				t.Errorf("that its client waits is %v, and that it applied is %v; it ended with %v", waits, applied, err)
+			}
+		})
+	}
+}
+
+// All but the last slice have crossed when the link holds the rest, and the client goes elsewhere.
+func TestAHeldLongWriteDoesNotUndoALaterOne(t *testing.T) {
+	for held := time.Duration(0); held < 1500*ms; held += 50 * ms {
+		story(t, 2, func(r *rig) {
+			g, hasty := r.gatewayOver(16_000), new(client)
+			p, outcome := g.inUse(), start(g, put("breaker", strings.Repeat("c", 16_000)), hasty)
+			time.Sleep(held)
+			p.up.shut.Store(true)
+			hasty.gone.Store(true)
+			<-outcome
+			r.must(do(r.Backend, put("breaker", "open")).err)
+			p.up.shut.Store(false)
+			if time.Sleep(5 * time.Second); r.value("breaker") != "open" {
+				t.Errorf("held after %v, it applied late", held)
+			}
+		})
+	}
+}
+
+func TestLongCallsOutliveAMove(t *testing.T) {
+	story(t, 2, func(r *rig) {
+		g, value := r.gatewayOver(125_000), strings.Repeat("v", 1<<20)
+		r.must(do(r.Backend, put("read", value)).err)
+		read, written := start(g, get("read"), new(client)), start(g, put("written", value), new(client))
+		time.Sleep(6 * time.Second)
+		g.inUse().kill()
+		got := <-read
+		if r.must(errors.Join(got.err, (<-written).err)); string(got.GetRange().GetKvs()[0].Value) != value || do(r.Backend, get("written")).GetRange().GetKvs()[0].Version != 1 {
+			t.Error("a value is wrong, or was written twice")
+		}
+	})
+}
+
+func TestAReplyThatNobodyWaitsForLeavesTheLink(t *testing.T) {
 	story(t, 1, func(r *rig) {
-		g := r.gateway()
-		lease := do(g, &pb.Request{Op: &pb.Request_LeaseGrant{LeaseGrant: &pb.LeaseGrantRequest{Ttl: 600}}}).GetLeaseGrant().GetId()
-		g.inUse().perByte.Store(int64(time.Second / 16_000))
-		if err := do(g, put("k", strings.Repeat("v", 1<<20))).err; !errors.Is(err, backend.ErrUnknown) {
-			t.Fatal(err)
+		g, hasty, p := r.gatewayOver(16_000), new(client), r.replicas[0]
+		r.must(do(r.Backend, put("k", strings.Repeat("v", 1<<20))).err)
+		outcome := start(g, get("k"), hasty)
+		time.Sleep(5 * time.Second)
+		hasty.gone.Store(true)
+		err, before := (<-outcome).err, p.bytes.Load()
+		if time.Sleep(10 * time.Second); err == nil || p.bytes.Load()-before > 10_000 {
+			t.Errorf("it ended with %v, and the link then carried %d bytes", err, p.bytes.Load()-before)
 		}
+	})
+}
+
+func TestClientsShareALinkEquallyHoweverManyCallsTheyMake(t *testing.T) {
+	story(t, 1, func(r *rig) {
+		g := r.gatewayOver(125_000)
+		r.must(do(r.Backend, put("k", strings.Repeat("v", 250_000))).err)
+		var flood []<-chan result
+		for range 20 {
+			flood = append(flood, start(g, get("k"), &client{name: "flood"}))
+		}
+		time.Sleep(time.Second)
 		began := time.Now()
-		if r.must(do(g, &pb.Request{Op: &pb.Request_LeaseRenew{LeaseRenew: &pb.LeaseRenewRequest{Id: lease}}}).err); time.Since(began) > time.Second {
-			t.Error("a renewal then took", time.Since(began))
+		if r.must(do(g, get("k")).err); time.Since(began) > 5*time.Second {
+			t.Error("2 s of the link took", time.Since(began))
 		}
-		if time.Sleep(2 * time.Minute); r.value("k") != "" {
-			t.Error("it was applied late")
+		for _, outcome := range flood {
+			r.must((<-outcome).err)
+		}
+	})
+}
+
+func TestNoCallEndsALink(t *testing.T) {
+	story(t, 2, func(r *rig) {
+		g := r.gateway()
+		for _, size := range []int{1600 << 10, 2200 << 10, 4 << 20} {
+			if err := do(g, get(strings.Repeat("k", size))).err; err != nil {
+				t.Errorf("a read of %d bytes, which a replica answers: %v", size, err)
+			}
+		}
+		for i, request := range []*pb.Request{put("k", strings.Repeat("v", 3<<20)), get(strings.Repeat("k", lane.MaxRequestBytes))} {
+			if err := do(g, request).err; !errors.Is(err, pb.Error_ERROR_REQUEST_TOO_LARGE) {
+				t.Errorf("request %d: %v", i, err)
+			}
+		}
+		if moves := g.View().Moves; moves > 0 {
+			t.Errorf("it moved %d times", moves)
+		}
+	})
+}
+
+func TestABurstOfSmallChangesCostsNoLease(t *testing.T) {
+	story(t, 2, func(r *rig) {
+		g := r.gatewayOver(16_000)
+		w, stop := g.watch("set/", "set0"), r.neighbour(g)
+		var want []string
+		for i := range 2000 {
+			want = append(want, fmt.Sprintf("%0100d", i))
+			r.must(do(r.Backend, put(fmt.Sprint("set/", i), want[i])).err)
+			time.Sleep(2 * ms)
+		}
+		r.sees(30*time.Second, w, want...)
+		stop()
+	})
+}
+
+func TestAFloodOfShortCallsCostsNoLease(t *testing.T) {
+	value := strings.Repeat("v", 900)
+	for _, request := range []*pb.Request{get("k"), put("k", value)} {
+		story(t, 2, func(r *rig) {
+			g := r.gatewayOver(16_000)
+			r.must(do(r.Backend, put("k", value)).err)
+			stop := r.neighbour(g)
+			began := time.Now()
+			var flood []<-chan result
+			for range 300 {
+				flood = append(flood, start(g, request, new(client)))
+			}
+			for _, outcome := range flood {
+				r.must((<-outcome).err)
+			}
+			if stop(); time.Since(began) > 2*(path{16_000, r.roundTrip}).directly(300*(len(value)+100)) {
+				t.Error("it took", time.Since(began))
+			}
+		})
+	}
+}
+
+// The gateway asks as it does for the list of revocations: eight times a second, until it has an answer.
+func TestALongReplyToTheGatewayItselfCrossesOnce(t *testing.T) {
+	story(t, 1, func(r *rig) {
+		r.roundTrip = 600 * ms
+		g := r.gatewayOver(16_000)
+		r.must(do(r.Backend, put("list", strings.Repeat("v", 100_000))).err)
+		var answered atomic.Bool
+		for began := time.Now(); !answered.Load(); time.Sleep(125 * ms) {
+			backend.Urgent{Backend: g}.Submit(backend.Request{Wrapped: pb.WrapRequest(get("list")), ReadOnly: true}, func(_ backend.Reply, err error) {
+				answered.CompareAndSwap(false, err == nil)
+			})
+			if time.Since(began) > 2*(path{16_000, r.roundTrip}).directly(100_000) {
+				t.Fatal("it has not come")
+			}
 		}
 	})
 }

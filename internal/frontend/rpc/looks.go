@@ -79,10 +79,13 @@ func (l *loop) orderLook() {
 type looking struct {
 	rest                    []*conn
 	patience, waiting, hung int
+	// excused is set if it counts against no call.
+	excused bool
 }
 
 func (l *loop) look() {
 	l.looking = looking{rest: make([]*conn, 0, len(l.conns)), patience: Patience(l.looking.waiting)}
+	l.looking.excused = l.server.config.Excused != nil && l.server.config.Excused()
 	l.pulse()
 	inLine := map[*conn]bool{}
 	for _, c := range l.line {
@@ -157,7 +160,7 @@ func (c *conn) look(now time.Time) (waited int) {
 			call.StartPulse()
 		}
 		lasting := call.lasting.Load()
-		if call.begun && !call.finished && !lasting && call.inflated == nil {
+		if call.begun && !call.finished && !lasting && call.inflated == nil && !c.loop.looking.excused {
 			call.waited = min(call.waited, crowdLooks) + 1
 		}
 		if !lasting && !call.finished {

@@ -20,6 +20,8 @@ import (
 type receiving struct {
 	// credit is how much more the client may send.
 	credit checked
+	// wide gives the call the window of a whole connection.
+	wide bool
 	// prefix has so much of the next message's prefix, partial so much of the message, and missing is the rest.
 	prefix, partial Message
 	missing         checked
@@ -42,6 +44,9 @@ func (c *Call) Ended() error {
 	}
 	return io.EOF
 }
+
+// Arriving is how much has come of a message that is not yet whole.
+func (c *Call) Arriving() int { return len(c.partial.Bytes) }
 
 var errTooSoon = status.Error(codes.Internal, "grpc: the client ended its request too soon")
 
@@ -153,17 +158,23 @@ func (c *Call) receiveFirst(m Message) bool {
 	return true
 }
 
+// Widen is for a stream that has its connection to itself, and a long way to come.
+func (c *Call) Widen() { c.wide = true }
+
 // refill gives the client a new window once the handler has taken all messages, and room for the whole of a long one.
 func (c *Call) refill() {
-	credit, missing := c.credit.value(), c.missing.value()
-	if c.closed || c.ended || len(c.inbox) > 0 || credit >= max(streamWindow*3/4, missing) {
+	credit, missing, window := c.credit.value(), c.missing.value(), streamWindow
+	if c.wide {
+		window = connectionWindow
+	}
+	if c.closed || c.ended || len(c.inbox) > 0 || credit >= max(window*3/4, missing) {
 		return
 	} else if !c.sound() {
 		c.conn.damaged()
 		return
 	}
-	c.credit.add(missing + streamWindow - credit)
-	_ = c.conn.loop.framer.WriteWindowUpdate(uint32(c.id.value()), uint32(missing+streamWindow-credit))
+	c.credit.add(missing + window - credit)
+	_ = c.conn.loop.framer.WriteWindowUpdate(uint32(c.id.value()), uint32(missing+window-credit))
 }
 
 func (c *Call) dropInput() {

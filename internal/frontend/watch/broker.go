@@ -151,10 +151,10 @@ func (b *Broker) Close() {
 const stuckChecks = 7
 
 // Check returns ErrDamaged if corruption has stopped a goroutine or left the mutex locked, so that
-// watches hang. Only a new broker repairs that. Time during which the backend refuses reads does
-// not count.
+// watches hang. Only a new broker repairs that. Time during which the backend refuses reads, or
+// has a long one on its way, does not count.
 func (b *Broker) Check() error {
-	excused := b.excused.Swap(false)
+	excused := b.excused.Swap(false) || backend.Crosses(b.backend)
 	for i := range b.unseen {
 		if excused {
 			b.unseen[i].Store(0)
