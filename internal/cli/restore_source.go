@@ -102,9 +102,6 @@ func (s *source) verify(r *run, again bool) (*backup.Verified, error) {
 	return verified, nil
 }
 
-// staleCut is longer than a running mirror stays silent.
-const staleCut = 15 * time.Second
-
 // moment returns the cut that --at names.
 func (s *source) moment(r *run) (*mirror.Moment, error) {
 	if epoch, index, ok := mirror.ParseStamp(s.at); ok {

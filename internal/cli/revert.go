@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,17 +15,29 @@ import (
 	"github.com/keelhaul/keelhaul/internal/mirror"
 )
 
-// reversion undoes the changes that some time has brought to a prefix.
+// reversion undoes the changes to a prefix between two stamps. revert_ends.go finds those, revert_history.go what
+// states do not show, and revert_write.go makes the writes.
 type reversion struct {
 	*run
-	from                source
-	to, until           string
-	dryRun, notCounters bool
-	counts              map[string]int
+	from                      source
+	prefix, toFlag, untilFlag string
+	dryRun, notCounters       bool
+
+	// start is where the group was when the command began.
+	start     client.Stamp
+	to, until end
+	// The prefix at to.low, at until.low if that is a cut, and now.
+	before, after, now map[string]client.Entry
+	// nearTo has the changes between the stamps of to, and late the deletions after until.low.
+	nearTo, late touches
+
+	counts map[string]int
+	// nearAnEnd counts the keys that other flags would settle, and undone the rest of those that it cannot put back.
+	nearAnEnd, undone int
 }
 
-// actionSkip is for a key that has changed again.
-const actionSkip = "skip"
+// actionSkip is for a key that has changed again, and actionUnsure for one that may have.
+const actionSkip, actionUnsure = "skip", "unsure"
 
 // An undo is a difference, for a key that was last written at an index, or is missing if that is 0.
 type undo struct {
@@ -45,6 +56,9 @@ then and --until. It first lists what it will do. A key that has changed again s
 skipped, and one with a lease is left alone. These are ordinary writes, 100 at a time, so
 the group serves on and watches see them. It needs only the right to write there.
 
+A time lies between two of the mirror's cuts. If a key changed between them, nothing is
+changed: it lists the key, and prints the ends as EPOCH/INDEX for you to choose from.
+
 A counter that goes back without its producers counts wrongly. So if any producer has
 changed since --to, and a key to put back holds a whole number, nothing is changed
 unless you give --not-counters.`,
@@ -52,12 +66,13 @@ unless you give --not-counters.`,
   keelhaul revert setpoints/ --to 14:03 --until 14:05 --from /srv/north --not-counters`,
 		Args: cobra.ExactArgs(1),
 	}, func(r *run) error {
-		v.run, v.counts = r, map[string]int{actionCreate: 0, actionChange: 0, actionDelete: 0, actionSkip: 0, actionLeave: 0}
+		v.run, v.prefix = r, r.args[0]
+		v.counts = map[string]int{actionCreate: 0, actionChange: 0, actionDelete: 0, actionSkip: 0, actionLeave: 0}
 		return v.revert()
 	}))
 	flags := command.Flags()
-	flags.StringVar(&v.to, "to", "", "go back to this `time`: RFC 3339, \"2027-01-08 03:00\", 03:00 (the last), or 10m (ago)")
-	flags.StringVar(&v.until, "until", "", "undo only what was done by this `time` (default: now)")
+	flags.StringVar(&v.toFlag, "to", "", "go back to this `time`: RFC 3339, \"2027-01-08 03:00\" or 03:00 (local), 10m (ago), or a cut's EPOCH/INDEX")
+	flags.StringVar(&v.untilFlag, "until", "", "undo only what was done by this `time`, or EPOCH/INDEX (default: the command's start)")
 	flags.StringVar(&v.from.path, "from", "", "the `directory` of the group's mirror")
 	flags.BoolVar(&v.dryRun, "dry-run", false, "list what would change, and change nothing")
 	flags.BoolVar(&v.notCounters, "not-counters", false, "say that no producer adds to the numbers there, as with setpoints")
@@ -67,100 +82,98 @@ unless you give --not-counters.`,
 }
 
 func (v *reversion) revert() error {
-	to, until, err := v.times()
-	if err != nil {
-		return err
+	if v.prefix == "" {
+		return errors.New(`the prefix is empty; to put every key back, use "keelhaul restore --at"`)
 	}
 	if err := v.from.prepareMirror(); err != nil {
 		return err
 	}
-	if _, err := v.state(); err != nil {
+	if err := v.fixEnds(); err != nil {
 		return err
 	}
-	before, verified, cut, err := v.readCut(to)
+	v.warn("from %v until %v", v.to, v.until)
+	produced, err := v.read()
 	if err != nil {
 		return err
 	}
-	// Times such as 10m mean something else in a second run.
-	again := "--to " + mirror.Time(cut)
-	var after map[string]client.Entry
-	if !until.IsZero() {
-		if after, _, _, err = v.readCut(until); err != nil {
-			return err
-		}
-		again += " --until " + mirror.Time(until)
+	undos, counters, err := v.plan()
+	if err == nil && v.nearAnEnd > 0 {
+		err = fmt.Errorf("nothing was changed, since the mirror cannot tell on which side of the times %d keys changed\n%s", v.nearAnEnd, v.choices())
+	} else if err == nil {
+		err = counters.check(v.run, produced)
 	}
-	now := map[string]client.Entry{}
-	err = new(getOptions).each(v.run, client.Prefix(v.args[0]), func(entry client.Entry, _ client.Stamp) error {
-		now[entry.Key] = entry
+	if err != nil {
+		return err
+	}
+
+	format := "back to %s: created %d keys, changed %d and deleted %d; skipped %d that had changed again, and left %d"
+	c := v.counts
+	if v.dryRun {
+		format = "back to %s: would create %d keys, change %d and delete %d; skip %d that have changed again, and leave %d"
+		for _, u := range undos {
+			c[u.action]++
+		}
+	} else {
+		again := flagsFor(v.to.low, v.until.low)
+		v.warn("if this is cut short, run it again with %s", again)
+		if err := v.apply(undos); err != nil {
+			return partlyDone{fmt.Errorf("%w\nAt least %d of %d keys were put back. Run it again with %s for the rest",
+				err, c[actionCreate]+c[actionChange]+c[actionDelete], len(undos), again)}
+		}
+	}
+	summary := map[string]any{"to": stampText(v.to.low), "until": stampText(v.until.low)}
+	for action, count := range c {
+		summary[action] = count
+	}
+	err = v.print(summary, format, mirror.Time(v.to.cut.Time), c[actionCreate], c[actionChange], c[actionDelete], c[actionSkip], c[actionLeave])
+	if err == nil && v.undone > 0 {
+		err = fmt.Errorf("%d of the keys above cannot be put back safely\nIf you want one back, use \"keelhaul restore %s --at %s --prefix KEY\"",
+			v.undone, v.from.path, stampText(v.to.low))
+	}
+	return err
+}
+
+// read returns the producers as they were at --to.
+func (v *reversion) read() (produced backup.Producers, err error) {
+	if v.before, produced, err = v.readCut(v.to.cut); err != nil {
+		return produced, err
+	}
+	if v.until.cut != nil {
+		if v.after, _, err = v.readCut(v.until.cut); err != nil {
+			return produced, err
+		}
+	}
+	v.nearTo = touches{keys: map[string]touch{}, reached: v.to.low, last: v.to.high.Index}
+	if err := v.trace(&v.nearTo, v.to.cut); err != nil {
+		return produced, err
+	} else if v.nearTo.broken {
+		return produced, fmt.Errorf("nothing was changed, since the mirror has a gap at --to, after its cut of %s\nTo go back to that cut, give %s",
+			mirror.Time(v.to.cut.Time), flagsFor(v.to.low, v.until.low))
+	}
+	v.now = map[string]client.Entry{}
+	err = (&getOptions{outlastHistory: true}).each(v.run, client.Prefix(v.prefix), func(entry client.Entry, _ client.Stamp) error {
+		v.now[entry.Key] = entry
 		return nil
 	})
 	if err != nil {
-		return err
+		return produced, err
 	}
-	if until.IsZero() {
-		after = now
+	if len(v.before)+len(v.after)+len(v.now)+len(v.nearTo.keys) == 0 {
+		return produced, fmt.Errorf("no key begins with %q, in the mirror or in the group; a prefix is plain text, and not a pattern", v.prefix)
 	}
-	if len(before)+len(after)+len(now) == 0 {
-		return fmt.Errorf("no key begins with %q, in the mirror or in the group; a prefix is plain text, and not a pattern", v.args[0])
-	}
-
-	undos, counters, err := v.plan(before, after, now)
-	if err == nil {
-		err = counters.check(v.run, verified.Produced)
-	}
-	if err != nil {
-		return err
-	}
-	format := "back to %s: created %d keys, changed %d and deleted %d; skipped %d that had changed again, and left %d"
-	if v.dryRun {
-		format = "back to %s: would create %d keys, change %d and delete %d; skip %d that have changed again, and leave %d"
-		v.count(undos)
-	} else if err := v.apply(undos, again); err != nil {
-		return fmt.Errorf("%s\nAt least %d of %d keys were put back. Run it again with %s for the rest", err.Error(), // whose advice is of one write
-			v.counts[actionCreate]+v.counts[actionChange]+v.counts[actionDelete], len(undos), again)
-	}
-	c := v.counts
-	return v.print(c, format, mirror.Time(cut), c[actionCreate], c[actionChange], c[actionDelete], c[actionSkip], c[actionLeave])
+	v.late = touches{keys: map[string]touch{}, reached: v.until.low, last: endless, onlyDeletions: true}
+	return produced, v.trace(&v.late, cmp.Or(v.until.cut, v.to.cut))
 }
 
-func (v *reversion) times() (to, until time.Time, err error) {
-	if v.args[0] == "" {
-		return to, until, errors.New(`the prefix is empty; to put every key back, use "keelhaul restore --at"`)
-	}
-	if to, err = pastTime(v.to); err != nil {
-		return to, until, fmt.Errorf("--to: %w", err)
-	}
-	if v.until != "" {
-		if until, err = parseTime(v.until, time.Now(), to); err != nil {
-			return to, until, fmt.Errorf("--until: %w", err)
-		}
-	}
-	if !to.Before(cmp.Or(until, time.Now())) {
-		err = errors.New("--to must be in the past, and before --until")
-	}
-	return to, until, err
-}
-
-// readCut returns the prefix as it was at a time. An older cut will not do, since that would undo other changes.
-func (v *reversion) readCut(at time.Time) (keys map[string]client.Entry, verified *backup.Verified, cut time.Time, err error) {
-	moment, err := interruptibly(v.ctx, func() (*mirror.Moment, error) { return mirror.Find(v.from.path, at) })
+func (v *reversion) readCut(cut *mirror.Moment) (_ map[string]client.Entry, none backup.Producers, _ error) {
+	verified, err := interruptibly(v.ctx, func() (*backup.Verified, error) { return cut.Verify(v.from.identities) })
 	if err != nil {
-		return nil, nil, cut, err
+		return nil, none, err
 	}
-	if at.Sub(moment.Time) > staleCut {
-		return nil, nil, cut, fmt.Errorf("the mirror has no cut between %s and %s; give the first of those if you mean it", mirror.Time(moment.Time), mirror.Time(at))
-	}
-	if verified, err = interruptibly(v.ctx, func() (*backup.Verified, error) { return moment.Verify(v.from.identities) }); err != nil {
-		return nil, nil, cut, err
-	}
-	if verified.Group != v.Group() {
-		return nil, nil, cut, fmt.Errorf("the mirror is of group %s, but this is group %s; check --from and --endpoints", groupName(verified.Group), groupName(v.Group()))
-	}
-	keys, prefix := map[string]client.Entry{}, []byte(v.args[0])
-	for page, err := range verified.Final(moment.Pages(v.from.identities)) {
+	keys, prefix := map[string]client.Entry{}, []byte(v.prefix)
+	for page, err := range verified.Final(cut.Pages(v.from.identities)) {
 		if err = cmp.Or(err, v.ctx.Err()); err != nil {
-			return nil, nil, cut, err
+			return nil, none, err
 		}
 		for _, kv := range page.Kvs {
 			if bytes.HasPrefix(kv.Key, prefix) {
@@ -168,39 +181,28 @@ func (v *reversion) readCut(at time.Time) (keys map[string]client.Entry, verifie
 			}
 		}
 	}
-	return keys, verified, moment.Time, nil
+	return keys, verified.Produced, nil
 }
 
-// plan lists every key that changed between two states, and returns those that can be put back.
-func (v *reversion) plan(before, after, now map[string]client.Entry) (undos []undo, counters possibleCounters, _ error) {
-	same := func(a, b client.Entry) bool {
-		return a.Key == b.Key && a.Lease == b.Lease && bytes.Equal(a.Value, b.Value)
-	}
-	counters, keys := possibleCounters{}, slices.AppendSeq(slices.Collect(maps.Keys(before)), maps.Keys(after))
+// plan lists every key that has or may have changed between the ends, and returns those that can be put back.
+func (v *reversion) plan() (undos []undo, counters possibleCounters, _ error) {
+	keys := slices.AppendSeq(slices.AppendSeq(slices.Collect(maps.Keys(v.before)), maps.Keys(v.now)), maps.Keys(v.nearTo.keys))
+	keys, counters = slices.AppendSeq(keys, maps.Keys(v.after)), possibleCounters{}
 	slices.Sort(keys)
 	for _, key := range slices.Compact(keys) {
-		was, is := before[key], now[key]
-		u, why := undo{difference{actionChange, key, was.Value}, is.Modified, len(was.Key) + len(was.Value) - len(is.Key) - len(is.Value)}, ""
-		switch {
-		case same(was, after[key]) || same(was, is):
-			continue
-		case is.Modified != after[key].Modified:
-			u.action, why = actionSkip, changedAgain
-		case was.Lease != 0 || is.Lease != 0:
-			u.action, why = actionLeave, ", which has or had a lease"
-		case was.Key == "":
-			u.action = actionDelete
-		case is.Key == "":
-			u.action = actionCreate
-		}
-		if err := v.announce(u, why); err != nil {
-			return nil, nil, err
-		}
+		action, why := v.judge(key)
+		was, is := v.before[key], v.now[key]
+		var err error
 		if why != "" {
-			continue
+			err = v.passOver(key, action, why)
+		} else if action != "" {
+			undos = append(undos, undo{difference{action, key, was.Value}, is.Modified, len(was.Key) + len(was.Value) - len(is.Key) - len(is.Value)})
+			if err = v.announce(undos[len(undos)-1].difference, ""); !v.notCounters && (isNumber(was.Value) || isNumber(is.Value)) {
+				counters[key] = is.Modified
+			}
 		}
-		if undos = append(undos, u); !v.notCounters && (isNumber(was.Value) || isNumber(is.Value)) {
-			counters[key] = is.Modified
+		if err != nil {
+			return nil, nil, err
 		}
 	}
 	return undos, counters, nil
@@ -208,68 +210,54 @@ func (v *reversion) plan(before, after, now map[string]client.Entry) (undos []un
 
 const changedAgain = ", which has changed again"
 
-// announce prints what is to be done. If there is a reason, that is nothing, and it counts at once.
-func (v *reversion) announce(u undo, why string) error {
-	if why != "" {
-		v.counts[u.action]++
+func same(a, b client.Entry) bool {
+	return a.Key == b.Key && a.Lease == b.Lease && bytes.Equal(a.Value, b.Value)
+}
+
+// judge returns what to do with a key, if anything. With a reason, that is only to list it.
+func (v *reversion) judge(key string) (action, why string) {
+	was, is, low, high := v.before[key], v.now[key], v.until.low.Index, v.until.high.Index
+	missing, last := is.Key == "", touch{is.Modified, is.Modified}
+	if missing {
+		last = v.late.keys[key]
 	}
+	_, nearTo := v.nearTo.keys[key]
+	// A loss or a restore changes a key without raising its index. Only the cut shows that.
+	setBack := v.after != nil && last.latest <= low && is.Modified != v.after[key].Modified && (!missing || low == high)
+	again := last.earliest > high || setBack
+	switch {
+	case !nearTo && (same(was, is) || again && v.after != nil && same(was, v.after[key])):
+		return "", ""
+	case again:
+		return actionSkip, changedAgain
+	case was.Lease != 0 || is.Lease != 0:
+		return actionLeave, ", which has or had a lease"
+	case last.latest > high || v.late.broken && (missing || v.after == nil && v.Stamp().Epoch != v.until.low.Epoch):
+		v.undone++
+		return actionUnsure, ", of which no history shows whether it has changed again"
+	case nearTo:
+		v.nearAnEnd++
+		return actionUnsure, ", which changed just before or after --to"
+	case last.latest > low:
+		v.nearAnEnd++
+		return actionUnsure, ", which changed just before or after --until"
+	case was.Key == "":
+		return actionDelete, ""
+	case missing:
+		return actionCreate, ""
+	}
+	return actionChange, ""
+}
+
+// passOver lists and counts a key that stays as it is.
+func (v *reversion) passOver(key, action, why string) error {
+	v.counts[action]++
+	return v.announce(difference{action: action, key: key}, why)
+}
+
+func (v *reversion) announce(d difference, why string) error {
 	return v.print(struct {
 		Action string `json:"action"`
 		entryJSON
-	}{u.action, jsonOf(client.Entry{Key: u.key, Value: u.value}, u.action == actionCreate || u.action == actionChange)}, "%s %s%s", u.action, show(u.key), why)
-}
-
-func (v *reversion) count(undos []undo) {
-	for _, u := range undos {
-		v.counts[u.action]++
-	}
-}
-
-// apply begins with what frees room, since the mistake may have filled the quota.
-func (v *reversion) apply(undos []undo, again string) error {
-	if len(undos) > 1 {
-		v.warn("if this is cut short, run it again with %s", again)
-	}
-	slices.SortStableFunc(undos, func(a, b undo) int { return cmp.Compare(min(max(a.growth, 0), 1), min(max(b.growth, 0), 1)) })
-	for len(undos) > 0 {
-		count := 0
-		for size := 0; count < min(len(undos), mostWrites); count++ {
-			if size += 2*len(undos[count].key) + len(undos[count].value); size > mostWriteBytes && count > 0 {
-				break
-			}
-		}
-		if err := v.write(undos[:count]); err != nil {
-			return err
-		}
-		undos = undos[count:]
-	}
-	return nil
-}
-
-// write puts back each key that is still as it was read. If one is not, it looks for that by halves.
-func (v *reversion) write(undos []undo) error {
-	var guards []client.Condition
-	var writes []client.Op
-	for _, u := range undos {
-		write := client.Put(u.key, u.value)
-		if u.action == actionDelete {
-			write = client.Delete(u.key)
-		}
-		guards, writes = append(guards, client.Modified(client.Key(u.key), client.Equal, u.modified)), append(writes, write)
-	}
-	switch result, err := v.Do(v.ctx, client.If(guards...).Then(writes...)); {
-	case errors.Is(err, client.ErrTooLarge) && len(undos) == 1:
-		return v.announce(undo{difference: difference{action: actionLeave, key: undos[0].key}}, ", whose value leaves no room for a guard")
-	case err != nil:
-		return err
-	case result.Succeeded:
-		v.count(undos)
-		return nil
-	case len(undos) == 1:
-		return v.announce(undo{difference: difference{action: actionSkip, key: undos[0].key}}, changedAgain)
-	}
-	if err := v.write(undos[:len(undos)/2]); err != nil {
-		return err
-	}
-	return v.write(undos[len(undos)/2:])
+	}{d.action, jsonOf(client.Entry{Key: d.key, Value: d.value}, d.action == actionCreate || d.action == actionChange)}, "%s %s%s", d.action, show(d.key), why)
 }

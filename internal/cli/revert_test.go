@@ -12,6 +12,19 @@ import (
 	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi/nativetest"
 )
 
+// startClearMirror is startMirror, whose times have no write near them but to another prefix.
+func startClearMirror(t *testing.T, flags ...string) (catchUp func() string) {
+	near := startMirror(t, flags...)
+	return func() string {
+		at := near()
+		for range 2 { // The first may be in a cut that was asked for before that time.
+			expect(t, "put elsewhere x", "OK.*")
+			near()
+		}
+		return at
+	}
+}
+
 func TestRevertUndoesOnlyWhatHappenedBetweenItsTimes(t *testing.T) {
 	writeKeys(t)
 	startGroup(t)
@@ -21,7 +34,7 @@ func TestRevertUndoesOnlyWhatHappenedBetweenItsTimes(t *testing.T) {
 		}
 	}
 	put("good", "s/changed", "s/deleted", "s/again", "s/rewritten", "s/later", "s/mended", "t")
-	catchUp := startMirror(t, "--encrypt-to", "public")
+	catchUp := startClearMirror(t, "--encrypt-to", "public")
 	to := catchUp()
 	put("bad", "s/changed", "s/created", "s/again", "s/rewritten", "s/mended", "t")
 	put("bad --lease "+expect(t, "lease grant 1h", `\w+`), "s/leased")
@@ -42,6 +55,8 @@ func TestRevertUndoesOnlyWhatHappenedBetweenItsTimes(t *testing.T) {
 	expect(t, "get t", "bad")
 
 	expect(t, revert+" --until 1h", "error: --to must be .*")
+	expect(t, revert+" --until 2999-01-01", "error: --until: .* is in the future.*")
+	expect(t, revert+" --until 1/99999", "error: --until: the group is only at .*")
 	expect(t, "revert s/ --from files --to 1h", "error: the first time that can be had.*")
 	expect(t, "revert s* --from files --identity key --to "+to, "error: no key begins with.*")
 	expect(t, "revert  --from files --to "+to, "error: the prefix is empty.*")
@@ -70,7 +85,7 @@ func (i interrupting) Submit(request backend.Request, done func(backend.Reply, e
 func TestRevertThatIsCutShortGivesBothItsTimes(t *testing.T) {
 	writeKeys(t)
 	g := startGroup(t)
-	catchUp := startMirror(t)
+	catchUp := startClearMirror(t)
 	to := catchUp()
 	expect(t, "put s/mistake bad", "OK.*")
 	until := catchUp()
@@ -111,7 +126,7 @@ func TestRevertSparesCountersAndAWriteThatOvertakesIt(t *testing.T) {
 	writeKeys(t)
 	g := startGroup(t)
 	expect(t, "add count 5 --producer meter --sequence 1", "5")
-	catchUp := startMirror(t)
+	catchUp := startClearMirror(t)
 	to := catchUp()
 	expect(t, "add count 5 --producer meter --sequence 2", "10")
 	for i := range 130 {
