@@ -37,7 +37,7 @@ func TestEachReadOfABatchGoesByThePresentMembers(t *testing.T) {
 			t.Errorf("a lease with %d s left has %d", 40+id, left)
 		}
 		if got := r.open(replies[2], encoded(manifest)).GetNextManifest().GetInForce(); got != 1 {
-			t.Fatal("the manifest in force is", got)
+			t.Error("the manifest in force is", got)
 		}
 	}
 }

@@ -27,8 +27,8 @@ import (
 
 // fingerprints never change, but for the last, which moves up when a line is added. The logs of earlier rules were recorded by b4ced4d7.
 var fingerprints = map[format.Rules]string{
-	format.Unsliced: "709e8e42",
-	format.Rules7:   "ea82a4fa",
+	format.Unsliced: "d13add85",
+	format.Rules7:   "70107ea2",
 	format.Current:  format.Fingerprint,
 }
 
@@ -51,8 +51,8 @@ type step struct {
 	Found uint64
 	// Opens follows a ballot's first entry.
 	Opens *ballot
-	// Lose destroys the chunks that have these bytes.
-	Lose []byte
+	// Lose destroys the chunks that have any of these strings.
+	Lose []string
 
 	Result result
 }
@@ -104,7 +104,9 @@ func (r *rig) take(s *step) (result, Outcome) {
 			r.TakeFormat7()
 		}
 	default:
-		*r = r.reloadWithout(func(chunk []byte) bool { return bytes.Contains(chunk, s.Lose) })
+		*r = r.reloadWithout(func(chunk []byte) bool {
+			return slices.ContainsFunc(s.Lose, func(part string) bool { return bytes.Contains(chunk, text(part)) })
+		})
 	}
 	sum := xxh3.Hash(fmt.Append(nil, o.Responses, xxh3.Hash(o.Changes), o.Epoch, o.Index, o.NeedsReset, o.BackupEpoch))
 	return result{Work: r.tx.store.Work(), Root: r.tx.store.Root(), Outcome: sum}, o

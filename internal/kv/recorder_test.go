@@ -113,10 +113,12 @@ func (c *recorder) entry(batches ...Batch) Outcome {
 func (c *recorder) reset(r Reset) {
 	r.Epoch, r.Index, r.Horizon = timeline.Epoch(1_800_000_000+uint64(len(c.Steps)), 1), 2, horizon
 	r.Rules, r.Sealed = c.rules, c.sealed
-	if c.add(step{Reset: &r}); r.Ordinary {
+	if !c.add(step{Reset: &r}).NeedsReset {
+		c.add(step{Opens: new(c.members)})
+	}
+	if r.Ordinary {
 		c.whole.Reset(r)
 	}
-	c.add(step{Opens: new(c.members)})
 }
 
 // batch labels most requests, as a replica does those that need it.
@@ -341,6 +343,7 @@ func (c *recorder) hugeLease() {
 	c.write(0, grant(30, 3600))
 	c.load(20, 80_000, 30)
 	c.write(0, &pb.LeaseRevokeRequest{Id: 30})
+	c.entry(c.batch(0, put("spends the share", strings.Repeat("v", 110_000))), Batch{Data: c.Tick(0)}, c.batch(0, put("big/0000017", "small")))
 	c.wait(20)
 	c.write(0, put("large", strings.Repeat("v", 110_000)), put("big/0000018", "small"))
 	c.mingle(30)
@@ -370,7 +373,11 @@ func (c *recorder) salvageWithout(lost string) {
 		c.write(0, del("big/", "big0"))
 	}
 	c.whole = new(c.reload(func() bool { return false }))
-	c.add(step{Lose: text(lost)})
+	if lost == "ending" {
+		c.add(step{Lose: []string{lost, string(c.tx.meta.results[:])}}) // and the meta
+	} else {
+		c.add(step{Lose: []string{lost}})
+	}
 	c.sealed = protocol.SealedIndex{Position: uint64(len(c.Steps)), Index: c.whole.Index()}
 	for _, op := range []any{
 		put("big/0000040", "blind"), add("count/06", 1), add("count/07", 1), swapValue("count/07", "5", put("held", ""), get("k", "")),
