@@ -13,11 +13,10 @@ run_gate() {
 		return
 	fi
 
-	local step steps lanes=() stages=("$@")
-	(($#)) || stages=("${computing[@]}" "${clocked[@]}")
-	read -ra steps <<<"${stages[*]//+/ }"
+	local step lanes=() steps=("$@")
+	(($#)) || read -ra steps <<<"${computing[*]} ${clocked[*]}"
 	for step in "${steps[@]}"; do
-		[[ $(type -t "step_$step") ]] || { echo "no step is called $step; there are: ${computing[*]//+/ } ${clocked[*]} explore" >&2 && exit 2; }
+		[[ $(type -t "step_$step") ]] || { echo "no step is called $step; there are: ${computing[*]} ${clocked[*]} explore" >&2 && exit 2; }
 	done
 	work=$(mktemp -d)
 	trap 'rm -rf "$work"' EXIT
@@ -30,11 +29,11 @@ run_gate() {
 
 	(($#)) || mapfile -t lanes < <(cores_of_lanes)
 	if ((${#lanes[@]} < 2)); then
-		run_stages "${stages[@]}"
+		for step in "${steps[@]}"; do run_step "$step"; done
 	else
-		local cores
+		local cores list
 		for cores in "${lanes[@]}"; do in_background run_lane "$cores"; done
-		in_background run_computing
+		for list in "${computing[@]}"; do in_background run_computing "$list"; done
 		wait
 	fi
 	summarize "${steps[@]}"
@@ -62,20 +61,9 @@ run_lane() {
 }
 
 run_computing() {
+	local step
 	chrt --idle --pid 0 "$BASHPID"
-	run_stages "${computing[@]}"
-}
-
-run_stages() {
-	local stage step
-	for stage; do
-		if [[ $stage != *+* ]]; then
-			run_step "$stage"
-			continue
-		fi
-		for step in ${stage//+/ }; do in_background aside "$step"; done
-		wait
-	done
+	for step in $1; do aside "$step"; done
 }
 
 # aside STEP [COMMAND...] is run_step beside others. It prints all of the output when the step ends.
