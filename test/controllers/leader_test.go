@@ -50,8 +50,10 @@ func TestNobodyLeadsWhileTheNextHolderWaitsOutALoss(t *testing.T) {
 		c.hears("leader none")
 
 		patient := s.connect("client", patience)
+		s.put("patient/ahead", "") // During the wait, a key joins only behind another.
 		patient.begin("lead patient 600 waits")
-		await(s.T, "a waiter", func() bool { return s.do(client.Count(client.Prefix("patient/"))).Count == 1 })
+		await(s.T, "a waiter", func() bool { return s.do(client.Count(client.Prefix("patient/"))).Count == 2 })
+		s.do(client.Delete("patient/ahead"))
 		c.want("leader patient", "none")
 		patient.kill()
 
