@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 )
 
 // These tests are of clients that poll while a lock waits out a loss.
@@ -64,6 +65,39 @@ func TestKnownBugThoseWhoFindAQueueEmptyDuringTheGraceHaveNoOrder(t *testing.T) 
 		var wrong error
 		if s.overtaken(func() {}) {
 			wrong = errors.New("a later caller got the lock first")
+		}
+		knownbug.Shows(s, wrong)
+	})
+}
+
+// stepsToWin counts the requests of a poll that takes up its place and wins, long after a blackout. Behind a gateway each crosses the link.
+func (s *scene) stepsToWin() (steps int) {
+	s.group.RollCall(0)
+	holder, waiter := s.lease(10), s.lease(10)
+	s.keep(12*time.Second, holder, waiter)
+	s.postf("lock", lockBody, holder, 0).has(`"held":true`)
+	s.postf("lock", lockBody, waiter, 0).has(`"held":false`)
+	s.postf("lease/revoke", `{"lease":%q}`, holder).has("200 ")
+	s.backend = &meddler{Backend: s.group, onReply: func(backend.Reply) { steps++ }}
+	s.postf("lock", lockBody, waiter, 500).has(`"held":true`)
+	return steps
+}
+
+func TestAPollThatWinsAfterALossTakesFourSteps(t *testing.T) {
+	play(t, func(s *scene) {
+		if steps := s.stepsToWin(); steps > 4 {
+			s.Error("it took", steps)
+		}
+	})
+}
+
+// The hold counts from when the poll was sent, and the first renewal under it takes two steps.
+func TestKnownBugALockWithAShortTTLIsSpentOnArrivalBehindAFarGateway(t *testing.T) {
+	play(t, func(s *scene) {
+		const roundTrip, ttl = 600 * time.Millisecond, 3 * time.Second
+		var wrong error
+		if took := time.Duration(s.stepsToWin()+2) * roundTrip; took > ttl {
+			wrong = errors.New("the hold has lapsed before its first renewal is answered")
 		}
 		knownbug.Shows(s, wrong)
 	})

@@ -65,7 +65,7 @@ func (q Queues) graceLeft(ctx context.Context, p *Place) (left, ttl time.Duratio
 		ttl = time.Duration(lease.GetLeaseTimeToLive().GetGrantedTtl()) * time.Second
 	}
 	if left = epochs.GetEpochs().GraceLeft(ttl); left == 0 {
-		p.amend(func() { p.settled = epochs.Header.Epoch })
+		p.amend(func() { p.settled, p.loss = epochs.Header.Epoch, int64(epochs.GetEpochs().LastLoss()) })
 		return 0, ttl, nil
 	}
 	if p.ownLease {

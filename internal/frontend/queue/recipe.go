@@ -90,7 +90,7 @@ func (q Queues) tryRecipe(ctx context.Context, request *v1.Request, p *Place) (r
 	if p.mayBePlain {
 		// A key without a note is left alone. If it is an election's after all, its read is refused.
 		if own, err := q.read(ctx, func() *v1.RangeRequest { return withNote(p.key()) }); own.GetQueuedAt() == 0 {
-			p.amend(func() { p.settled = response.Header.Epoch })
+			p.amend(func() { p.settled, p.loss = response.Header.Epoch, loss })
 			return response, nil, err
 		}
 	}

@@ -60,6 +60,8 @@ type Place struct {
 	isWaiter bool
 	// settled is an epoch in which the call is known to have no grace to wait out.
 	settled uint64
+	// loss is the last before that epoch.
+	loss int64
 
 	// The key was created at revision. If this call created it, that was in epoch, which is
 	// otherwise zero.
@@ -79,7 +81,7 @@ func (p *Place) key() []byte { return append(p.stem(), p.nonce...) }
 
 func (p *Place) sum() uint64 {
 	return checksum.OfNumbers(checksum.OfBytes(p.Name), checksum.OfBytes(p.Value), checksum.OfFlags(p.IsLock, p.mayBePlain, p.isDecimal, p.ownLease, p.isWaiter),
-		checksum.OfBytes(p.nonce), uint64(p.Lease), uint64(p.revision), p.epoch, p.settled)
+		checksum.OfBytes(p.nonce), uint64(p.Lease), uint64(p.revision), p.epoch, p.settled, uint64(p.loss))
 }
 
 func (p *Place) sound() bool { return p.sum() == p.checksum }
@@ -289,10 +291,13 @@ func (q Queues) advance(ctx context.Context, p *Place) (*Win, error) {
 	before := response.GetTxn().Results[0].GetRange().GetKvs()
 	// An earlier call or epoch made the place. Waiters leave a stale one only from the head, and so keep their order.
 	if p.epoch != response.Header.Epoch && (len(before) == 0 || !p.isWaiter) {
-		loss, err := q.lastLoss(ctx, response.Header)
-		if err != nil {
-			return nil, err
-		} else if p.revision <= loss {
+		loss := p.loss
+		if p.settled != response.Header.Epoch {
+			if loss, err = q.lastLoss(ctx, response.Header); err != nil {
+				return nil, err
+			}
+		}
+		if p.revision <= loss {
 			mayHold := !p.isWaiter
 			if _, err = q.requeue(ctx, p, loss); err == nil && mayHold && p.polls() {
 				err = ErrWaiting // at once, since such a client repeats a call whose answer is lost
