@@ -153,11 +153,12 @@ static void digest(const char *body, size_t size, char text[DIGEST_TEXT_SIZE], c
 /* libcurl calls this just before it sends. If a connection that it has reused closes without a reply, it would send
  * the request again by itself, and an add would count twice. */
 static int on_connected(void *arg, char *remote, char *local, int remote_port, int local_port) {
-    (void)remote, (void)local, (void)remote_port, (void)local_port;
+    (void)remote, (void)local, (void)remote_port;
     struct attempt *attempt = arg;
     if (attempt->sent)
         return CURL_PREREQFUNC_ABORT;
     attempt->sent = true;
+    attempt->local_port = local_port;
     attempt->heard = attempt->asked = khi_now();
     return CURL_PREREQFUNC_OK;
 }
@@ -399,6 +400,7 @@ static bool silent_too_long(const struct call *call, int64_t now) {
 static void meet_silence(struct call *call) {
     size_t endpoint = call->attempt.endpoint;
     int64_t since = call->attempt.began;
+    khi_drop_unsent(call);
     fail_attempt(call, SILENT, "timed out");
     for (struct call *other = call->client->calls; call->kind != STREAM && other; other = other->next) {
         const struct attempt *attempt = &other->attempt;
@@ -440,6 +442,8 @@ void khi_drive_calls(kh_client *client, int wait_ms) {
     }
 
     for (struct call *call = client->calls; call; call = call->next) {
+        if (call->attempt.transfer)
+            khi_note_departures(call, now);
         if (call->attempt.transfer && (now >= call->deadline || silent_too_long(call, now)))
             meet_silence(call);
         if (call->state == RUNNING && has_had_its_last_try(call, now))

@@ -58,6 +58,8 @@ struct attempt {
     bool sent;
     int64_t began, heard, asked, answered; /* `asked` is when it was sent, and `answered` when a reply began. */
     int64_t length;                        /* of the body */
+    int local_port, unacknowledged;        /* of its socket, as last seen */
+    bool departed;                         /* All of the request has left this machine. */
     long status;
     char *received; /* of which a watch has taken the first `taken` bytes, in so many `lines` */
     size_t size, taken;
@@ -232,8 +234,16 @@ enum failure khi_explain(struct call *call, CURLcode code);
 bool khi_open_transfers(kh_client *client);
 /* For CURLOPT_SOCKOPTFUNCTION, with the client. */
 int khi_note_socket(void *arg, curl_socket_t socket, curlsocktype purpose);
+bool khi_owns_socket(const kh_client *client, int descriptor);
 /* It must come before any use of the transfers, if the program may have run since the last. */
 void khi_part_from_parent(kh_client *client);
+
+/* departures.c */
+
+/* Counts bytes that have left since it was last called as a sign of the replica. */
+void khi_note_departures(struct call *call, int64_t now);
+/* Once closed, the attempt's socket would go on sending, and take the link from the next attempt. */
+void khi_drop_unsent(const struct call *call);
 
 /* lease.c */
 

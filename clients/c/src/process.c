@@ -39,13 +39,17 @@ int khi_note_socket(void *arg, curl_socket_t socket, curlsocktype purpose) {
     return fcntl(socket, F_SETFD, FD_CLOEXEC) == 0 ? CURL_SOCKOPT_OK : CURL_SOCKOPT_ERROR;
 }
 
+/* The program may have closed a descriptor, and used its number again. */
+bool khi_owns_socket(const kh_client *client, int descriptor) {
+    return client->sockets[descriptor] != 0 && client->sockets[descriptor] == inode_of(descriptor);
+}
+
 /* libcurl's handles are abandoned. To free them would end the parent's TLS sessions, and wait for its threads. */
 void khi_part_from_parent(kh_client *client) {
     if (client->process == getpid())
         return;
-    /* The program may have closed a descriptor, and used its number again. */
     for (size_t i = 0; i < client->descriptors; i++)
-        if (client->sockets[i] != 0 && client->sockets[i] == inode_of((int)i))
+        if (khi_owns_socket(client, (int)i))
             close((int)i);
     client->descriptors = 0;
     khi_open_transfers(client); /* If that fails, so does each call. */

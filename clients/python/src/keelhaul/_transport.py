@@ -21,6 +21,7 @@ from http.client import HTTPConnection, HTTPException, HTTPResponse
 from pathlib import Path
 
 from ._background import Inheritable, event_like, mind_this_threads_end, now, start, wait
+from ._departures import Departure, drop_unsent
 from ._endpoints import Answer, Census, addresses_of, group_of
 from ._errors import Refused, Unavailable, UnknownOutcome
 from ._roster import Roster
@@ -58,10 +59,10 @@ class Kind(enum.Enum):
 class Request:
     """One attempt's request."""
 
-    def __init__(self, name: str, fields: Json, seen: Stamp) -> None:
+    def __init__(self, name: str, fields: Json, seen: Stamp, deadline: float = math.inf) -> None:
         mind_this_threads_end()  # hashlib uses OpenSSL too
         self.path = f"/keelhaul/v1/{name}"
-        self.seen = seen
+        self.seen, self.deadline = seen, deadline
         self.on_old_connection = False
         self.body = json.dumps(fields | stamp_field("seen", seen), separators=(",", ":")).encode()
         self.digest = hashlib.sha256(self.body).digest()
@@ -187,7 +188,7 @@ class Transport(Inheritable):
                 break
             if not self.find_group(route, deadline):
                 continue
-            request = Request(name, fields, self.stamp)
+            request = Request(name, fields, self.stamp, deadline)
             address, connection, sent, began = self.home, None, None, now()
             try:
                 left = max(deadline - began, 0.001)
@@ -288,6 +289,7 @@ class Transport(Inheritable):
             if sound and connection.sock and address == self.home and not self.closed.is_set():
                 self._idle.append(connection)
             else:
+                drop_unsent(connection.sock)
                 connection.close()
 
     def send(self, connection: HTTPConnection, request: Request) -> HTTPResponse:
@@ -307,17 +309,20 @@ class Transport(Inheritable):
                 headers["Members-Known"] = f"{self._roster.checksum:x}"
             request.on_old_connection = link in self._used
             self._used.add(link)
+        departure = Departure(link, request.deadline)
         try:
             try:
                 connection.putrequest("POST", request.path, skip_accept_encoding=True)
                 for name, value in (headers | {"Content-Length": str(len(request.body))}).items():
                     connection.putheader(name, value)
                 with _in_one_packet(link):
-                    connection.endheaders(request.body)
+                    connection.endheaders(departure.pieces(request.body))
             except (ConnectionError, ssl.SSLError):
                 link.recv(1)  # which raises the alert, if the replica sent one before it hung up
                 raise
+            departure.await_end()
             response = connection.getresponse()
+            departure.end()
         except OSError as error:
             raise explained(error, has_met_group=GROUP in headers) from None
         group = response.headers[GROUP]
