@@ -94,6 +94,7 @@ below](#terms) at hand. Then, for the main ideas in half an hour:
 | [A name is a seat, and a tenure tells its holders apart](protocol/a-name-is-a-seat.md) | Twelve names last for ever, and `[[replicas]]` stays. |
 | [Each part of the consensus node writes only itself](protocol/each-part-writes-only-itself.md) | From 211 methods on one type to 68, with a test as the guard and equal traces as the evidence. |
 | [A reserve bears its group's id, and its clock leads by 30 days](protocol/a-reserve-bears-its-groups-id.md) | Clients already refuse a lower stamp, so they needed no new rule. Formats 6 and 7 never talk, and an upgrade stalls once. |
+| [An entry names its rules, and a link names their fingerprint](protocol/an-entry-names-its-rules.md) | Two builds of format 7 connected, and then applied a large deletion differently. |
 
 ## Storage and state
 
@@ -129,6 +130,7 @@ below](#terms) at hand. Then, for the main ideas in half an hour:
 | [A superseded checkpoint stays in the checkpoint store, and a file with its log keeps it there](storage/keep-a-superseded-checkpoint-in-place.md) | Four complete copies of the data had been deleted in favour of an empty state. |
 | [A quiet group makes no claims for leases that are renewed on time](storage/a-quiet-group-makes-no-claims.md) | Slower claims could not reach the aim. Three other things went by claims, and would have stood still. |
 | [Files out of reach are a machine that is off](storage/files-out-of-reach-are-a-machine-that-is-off.md) | Serving below a missing mount caused four bugs, and is withdrawn. A process keeps its directories, and another volume means a boot. |
+| [The group's stamps order a mirror's cuts, and a clock only labels them](storage/stamps-order-a-mirrors-cuts.md) | One machine's clock, and numbers that were unique on one disk, decided which cut a restore took and which files were dropped. |
 
 ## Healing
 
@@ -210,6 +212,7 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [A connection is charged what it uses](clients/charge-a-connection-what-it-uses.md) | A replica was full with half of its room unused. |
 | [Handshakes take the time that is left](clients/handshakes-take-the-time-that-is-left.md) | A wave took half of a core from those who were connected, and spent it on clients that had left. |
 | [A port's tickets outlive a restart](clients/tickets-outlive-a-restart.md) | Two thirds of a handshake are arithmetic, and a key that all replicas shared would serve a thief. |
+| [Whatever is long crosses a gateway's link in slices](clients/whatever-is-long-crosses-a-gateways-link-in-slices.md) | A link had one queue of whole messages, and fixed times for things whose size the link decides. |
 
 ## Security
 
@@ -277,6 +280,7 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [Stragglers get no batches while requests take twice as long as usual](speed/stragglers-get-no-batches-in-trouble.md) | A fixed limit would starve a distant replica. |
 | [A straggler's successor is chosen by a longer record, and may give way at once](speed/choose-a-successor-by-its-record.md) | A lossy link is prompt most of the time. Three other remedies were not kept. |
 | [A connection that loses packets asks for BBR and for quick resends](speed/a-lossy-connection-asks-for-bbr.md) | BBR alone is not enough. |
+| [A mirror's pieces fit its link](speed/a-mirrors-pieces-fit-its-link.md) | With pieces of 1 MiB and one call in flight, a long round trip left a busy group's mirror with no cut, and a thin link left it with no base. |
 
 ## Testing and measuring
 
