@@ -72,6 +72,8 @@ func (b *backupReader) page(r *pb.BackupRequest) *pb.BackupResponse {
 		return b.reserve(0)
 	})
 	page.Producers, page.Audited = b.allProducers(), b.audit.recording()
+	_, list := b.group.revoked()
+	page.Revocations, page.HasRevocations = b.keep(list), true
 	page.Summary = b.summary(int64(len(page.Producers)))
 	return &pb.BackupResponse{Page: page}
 }

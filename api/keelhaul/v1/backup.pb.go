@@ -34,9 +34,13 @@ type Page struct {
 	// In the last page: what would audit the same prefixes. Whoever restores may send these afterwards.
 	Audited []*AuditSetRequest `protobuf:"bytes,5,rep,name=audited,proto3" json:"audited,omitempty"`
 	// The backup begins again here, since a compaction overtook it. The pages before this one do not count.
-	Afresh        bool `protobuf:"varint,6,opt,name=afresh,proto3" json:"afresh,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Afresh bool `protobuf:"varint,6,opt,name=afresh,proto3" json:"afresh,omitempty"`
+	// In the last page: the signed list of revocations, roles and trust, which is empty if the group has none.
+	// Without has_revocations nothing is known of it, as in an import, or a backup by a program of disk format 7 or less.
+	Revocations    []byte `protobuf:"bytes,7,opt,name=revocations,proto3" json:"revocations,omitempty"`
+	HasRevocations bool   `protobuf:"varint,8,opt,name=has_revocations,json=hasRevocations,proto3" json:"has_revocations,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Page) Reset() {
@@ -107,6 +111,20 @@ func (x *Page) GetAudited() []*AuditSetRequest {
 func (x *Page) GetAfresh() bool {
 	if x != nil {
 		return x.Afresh
+	}
+	return false
+}
+
+func (x *Page) GetRevocations() []byte {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
+}
+
+func (x *Page) GetHasRevocations() bool {
+	if x != nil {
+		return x.HasRevocations
 	}
 	return false
 }
@@ -685,14 +703,16 @@ var File_keelhaul_v1_backup_proto protoreflect.FileDescriptor
 
 const file_keelhaul_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x18keelhaul/v1/backup.proto\x12\vkeelhaul.v1\x1a\x17keelhaul/v1/audit.proto\x1a\x16keelhaul/v1/keys.proto\x1a\x1bkeelhaul/v1/producers.proto\"\x9a\x02\n" +
+	"\x18keelhaul/v1/backup.proto\x12\vkeelhaul.v1\x1a\x17keelhaul/v1/audit.proto\x1a\x16keelhaul/v1/keys.proto\x1a\x1bkeelhaul/v1/producers.proto\"\xe5\x02\n" +
 	"\x04Page\x12'\n" +
 	"\x03kvs\x18\x01 \x03(\v2\x15.keelhaul.v1.KeyValueR\x03kvs\x12/\n" +
 	"\x06leases\x18\x02 \x03(\v2\x17.keelhaul.v1.SavedLeaseR\x06leases\x12.\n" +
 	"\asummary\x18\x03 \x01(\v2\x14.keelhaul.v1.SummaryR\asummary\x128\n" +
 	"\tproducers\x18\x04 \x03(\v2\x1a.keelhaul.v1.SavedProducerR\tproducers\x126\n" +
 	"\aaudited\x18\x05 \x03(\v2\x1c.keelhaul.v1.AuditSetRequestR\aaudited\x12\x16\n" +
-	"\x06afresh\x18\x06 \x01(\bR\x06afresh\"D\n" +
+	"\x06afresh\x18\x06 \x01(\bR\x06afresh\x12 \n" +
+	"\vrevocations\x18\a \x01(\fR\vrevocations\x12'\n" +
+	"\x0fhas_revocations\x18\b \x01(\bR\x0ehasRevocations\"D\n" +
 	"\n" +
 	"SavedLease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x10\n" +
