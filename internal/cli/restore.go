@@ -28,6 +28,7 @@ func restoreCommand() *cobra.Command {
 group refuses other requests meanwhile, and then opens a new epoch, above its own
 and the backup's. Leases get their whole TTL again. The old keys stay until the
 whole backup has arrived, so a restore that fails changes none. It needs full rights.
+The endpoints must be of one site. A reserve needs --take-over or --drill, but asks on a terminal.
 
 With --prefix, only the keys that begin with it are put back or deleted. These are
 ordinary writes, 100 at a time, so the group serves on, watches see them, and no
@@ -47,7 +48,8 @@ the last by --at. The group is also given the mirror's latest revocations.`,
 		Example: `  keelhaul restore north.backup --check
   keelhaul restore north.backup --replace
   keelhaul restore north.backup --prefix setpoints/ --dry-run
-  keelhaul restore /srv/north --at 10m --identity north.key --replace`,
+  keelhaul restore /srv/north --at 10m --identity north.key --replace
+  keelhaul restore /srv/north --take-over --endpoints s1:2379,s2:2389,s3:2399`,
 		Args: cobra.ExactArgs(1),
 	}, func(r *run) error {
 		if part.notCounters && part.prefix == "" {
@@ -84,8 +86,9 @@ the last by --at. The group is also given the mirror's latest revocations.`,
 	command.Flags().BoolVar(&part.dryRun, "dry-run", false, "with --prefix, list what would change, and change nothing")
 	command.Flags().BoolVar(&part.notCounters, "not-counters", false, "with --prefix, say that no producer adds to the numbers there, as with setpoints")
 	command.Flags().BoolVar(&allowed.drill, "drill", false, drillUsage)
+	command.Flags().BoolVar(&allowed.takeOver, "take-over", false, takeOverUsage)
 	addReplaceFlag(command, &allowed.replace)
-	command.MarkFlagsMutuallyExclusive("check", "prefix", "revocations-only", "drill")
+	command.MarkFlagsMutuallyExclusive("check", "prefix", "revocations-only", "drill", "take-over")
 	return command
 }
 
@@ -104,7 +107,7 @@ func addReplaceFlag(command *cobra.Command, replace *bool) {
 
 // consent is what the user has allowed a restore to do.
 type consent struct {
-	replace, drill bool
+	replace, drill, takeOver bool
 	// group is the one whose backup is expected, if it was named.
 	group string
 }
@@ -136,11 +139,14 @@ func (r *run) takes(summary *pb.Summary, allowed consent) error {
 	if err := r.meetReserve(); err != nil {
 		return err
 	}
+	if err := r.requireOneSite(); err != nil {
+		return err
+	}
 	response, err := r.state()
 	if err != nil {
 		return err
 	}
-	if err := allowed.suitsReserve(response.GetStatus(), summary, r.Group()); err != nil {
+	if err := allowed.suitsReserve(response.GetStatus(), summary, r.Group(), r.canAsk()); err != nil {
 		return err
 	}
 	switch state, stranger := response.GetStatus(), allowed.stranger(summary, r.Group()); {
@@ -164,7 +170,7 @@ func (r *run) restore(pages backup.Pages, verified *backup.Verified, allowed con
 		return err
 	}
 	takesOver := r.config.ForReserve && !allowed.drill
-	if takesOver {
+	if takesOver && !allowed.takeOver {
 		if err := r.confirmTakeover(); err != nil {
 			return err
 		}

@@ -1,42 +1,47 @@
 package cli
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
-	"os"
-	"strings"
-
-	xterm "golang.org/x/term"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/base/ask"
 	"github.com/keelhaul/keelhaul/internal/kv/backup"
 )
 
-const drillUsage = "send the backup to a reserve, which checks it, drops it and goes on waiting; no client notices"
+const (
+	drillUsage    = "send the backup to a reserve, which checks it, drops it and goes on waiting; no client notices"
+	takeOverUsage = "fill a waiting reserve, which then serves in the old site's place for good"
+)
 
-// suitsReserve returns an error for a drill on a group that serves, and for a backup that a reserve's clients would not expect.
-func (c consent) suitsReserve(state *pb.StatusResponse, summary *pb.Summary, own uint64) error {
+// suitsReserve returns an error unless what was asked for is what a restore would do at this site, and for a backup that
+// a reserve's clients would not expect. Only a person who can be asked may leave out which of a takeover and a drill is meant.
+func (c consent) suitsReserve(state *pb.StatusResponse, summary *pb.Summary, own uint64, canAsk bool) error {
 	switch stranger := c.stranger(summary, own); {
 	case c.drill && !state.Reserve:
 		return errors.New("--drill is only for a reserve that no restore has filled, and this group serves; check --endpoints")
+	case c.takeOver && !state.Reserve:
+		return errors.New("--take-over is only for a reserve that no restore has filled, and this group serves; check --endpoints")
 	case state.Reserve && stranger != nil:
 		return fmt.Errorf("%w, whose clients would be given it\nCheck the file and --endpoints. If you mean it, give --from-group %s", stranger, sourceOf(summary))
+	case state.Reserve && !c.drill && !c.takeOver && (c.replace || !canAsk):
+		return errors.New("this is a reserve, which would take the old site's place for good, even if that is well\n" +
+			`Nothing was changed. Check --endpoints. If you mean it, run "keelhaul restore" with --take-over; to practise, with --drill`)
 	}
 	return nil
 }
 
-// confirmTakeover asks a person who may have meant a drill. A script is taken at its word.
+// canAsk reports whether a person would see a question, and could answer it.
+func (r *run) canAsk() bool { return ask.Possible(r.command.InOrStdin(), r.out()) }
+
+// confirmTakeover asks a person who may have meant a drill.
 func (r *run) confirmTakeover() error {
-	keyboard, isFile := r.command.InOrStdin().(*os.File)
-	if !isFile || !xterm.IsTerminal(int(keyboard.Fd())) || !r.onTerminal() {
-		return nil
-	}
-	fmt.Fprint(r.out(), "This is no drill. The reserve will take the old site's place, even if that is well,\n"+
-		"and no client that reaches the reserve goes back. Type yes to go on: ")
-	answer, _ := interruptibly(r.ctx, func() (string, error) { return bufio.NewReader(keyboard).ReadString('\n') })
-	if !strings.EqualFold(strings.TrimSpace(answer), "yes") {
+	yes, _ := interruptibly(r.ctx, func() (bool, error) {
+		return ask.Yes(r.command.InOrStdin(), r.out(), "This is no drill. The reserve will take the old site's place, even if that is well,\n"+
+			"and no client that reaches the reserve goes back."), nil
+	})
+	if !yes {
 		return errors.New("the reserve goes on waiting; to practise, add --drill")
 	}
 	return nil

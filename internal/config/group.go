@@ -9,6 +9,9 @@ import (
 // GroupID is the half of the group's id that clients and backups have. A reserve shares it with the group that it succeeds.
 func (c *Config) GroupID() uint64 { return binary.BigEndian.Uint64(c.Group[:]) }
 
+// SiteID is the other half, which no reserve shares.
+func (c *Config) SiteID() uint64 { return binary.BigEndian.Uint64(c.Group[successionByte:]) }
+
 // GroupName is GroupID as it is shown to people.
 func (c *Config) GroupName() string { return fmt.Sprintf("%016x", c.GroupID()) }
 

@@ -32,7 +32,7 @@ func TestAClientsFileKeepsTheReservesMembers(t *testing.T) {
 	file := filepath.Join(dir, "backup")
 	north.keelhaul("backup", file, "--endpoints", old)
 	restartNorth := north.Kill(1)
-	south.keelhaul("restore", file)
+	south.keelhaul("restore", file, "--take-over")
 	south.put("k", "south")
 	for _, d := range devices {
 		d.comesTo("get k", "south")
@@ -82,7 +82,7 @@ func TestAClientMovesToAReserveAndNeverBack(t *testing.T) {
 		if epoch, _ := stamp(hasty); epoch != oldEpoch {
 			s.Fatal("a reserve that waits gave the stamp", epoch)
 		}
-		south.keelhaul("restore", file)
+		south.keelhaul("restore", file, "--take-over")
 		early.want("get k", "kept")
 		early.hears("epoch kept")
 		late.hears("epoch lost", "snapshot k=kept")

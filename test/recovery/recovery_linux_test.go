@@ -183,7 +183,7 @@ func TestNoStampFallsBehindAGatewayWhenTheOldSiteReturns(t *testing.T) {
 
 	northReturns := north.powerOff()
 	c.isUnanswered()
-	south.run("restore", file)
+	south.run("restore", file, "--take-over")
 	c.reads("kept")
 
 	northReturns()
@@ -196,7 +196,7 @@ func TestNoStampFallsBehindAGatewayWhenTheOldSiteReturns(t *testing.T) {
 
 func TestKnownBugAnOldSiteServesUntilItIsRetired(t *testing.T) {
 	north, south, file := sites(t, cluster.Options{Replicas: 1})
-	south.run("restore", file)
+	south.run("restore", file, "--take-over")
 	south.stock(south.Endpoints()...).reads("kept")
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
@@ -221,7 +221,7 @@ func TestARetiredSiteServesNobody(t *testing.T) {
 		must(0, os.WriteFile(filepath.Join(office, filepath.Base(path)), must(os.ReadFile(path)), 0o600))
 	}
 	northReturns := north.powerOff()
-	south.run("restore", file)
+	south.run("restore", file, "--take-over")
 	c.reads("kept")
 	south.refuses("nothing was retired", "retire", "--dir", south.Dir(), "--for", office)
 	south.refuses("may still serve", "retire", "--dir", office, "--for", south.Dir(), "--timeout", "1s")

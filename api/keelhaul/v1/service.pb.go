@@ -588,7 +588,9 @@ type MembersResponse struct {
 	// The seat of the replica that answers.
 	Self int32 `protobuf:"varint,3,opt,name=self,proto3" json:"self,omitempty"`
 	// The leader's seat, or -1.
-	Leader        int32 `protobuf:"varint,4,opt,name=leader,proto3" json:"leader,omitempty"`
+	Leader int32 `protobuf:"varint,4,opt,name=leader,proto3" json:"leader,omitempty"`
+	// Tells a group from its reserves, which have the same group_id. Zero if it is not known, as at a gateway.
+	SiteId        uint64 `protobuf:"fixed64,5,opt,name=site_id,json=siteId,proto3" json:"site_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -647,6 +649,13 @@ func (x *MembersResponse) GetSelf() int32 {
 func (x *MembersResponse) GetLeader() int32 {
 	if x != nil {
 		return x.Leader
+	}
+	return 0
+}
+
+func (x *MembersResponse) GetSiteId() uint64 {
+	if x != nil {
+		return x.SiteId
 	}
 	return 0
 }
@@ -939,12 +948,13 @@ const file_keelhaul_v1_service_proto_rawDesc = "" +
 	"\x04list\x18\x01 \x01(\fR\x04list\x12\x1c\n" +
 	"\tinstalled\x18\x02 \x01(\bR\tinstalled\x12!\n" +
 	"\fgateways_lag\x18\x03 \x01(\rR\vgatewaysLag\"\x10\n" +
-	"\x0eMembersRequest\"\x87\x01\n" +
+	"\x0eMembersRequest\"\xa0\x01\n" +
 	"\x0fMembersResponse\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12-\n" +
 	"\amembers\x18\x02 \x03(\v2\x13.keelhaul.v1.MemberR\amembers\x12\x12\n" +
 	"\x04self\x18\x03 \x01(\x05R\x04self\x12\x16\n" +
-	"\x06leader\x18\x04 \x01(\x05R\x06leader\"U\n" +
+	"\x06leader\x18\x04 \x01(\x05R\x06leader\x12\x17\n" +
+	"\asite_id\x18\x05 \x01(\x06R\x06siteId\"U\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +

@@ -143,7 +143,7 @@ func (s *Service) Members(ctx context.Context, _ *pb.MembersRequest) (*pb.Member
 	if group.Members == nil {
 		return nil, s.unavailable(backend.ErrNoMembers)
 	}
-	response := &pb.MembersResponse{GroupId: group.ID, Self: int32(group.Self), Leader: int32(group.Leader)}
+	response := &pb.MembersResponse{GroupId: group.ID, SiteId: group.Site, Self: int32(group.Self), Leader: int32(group.Leader)}
 	response.Members = membersOf(group)
 	return response, nil
 }

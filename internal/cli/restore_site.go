@@ -1,0 +1,127 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
+
+// A group and its reserves share the id that clients go by, so a client may be answered by any of them.
+// That suits a controller, but a restore must know which site it replaces.
+
+const (
+	// strangersWait is for an endpoint that may be of any site, and membersWait for one that a site has called its own.
+	strangersWait, membersWait = 10 * time.Second, 300 * time.Millisecond
+	askAgainAfter              = 100 * time.Millisecond
+)
+
+// A sighting is what an endpoint has said of its site, or why it has not.
+type sighting struct {
+	address string
+	*pb.MembersResponse
+	silence error
+}
+
+// requireOneSite returns an error unless every endpoint is known to be of the same site: it says so, or is a member of one that does.
+func (r *run) requireOneSite() error {
+	seen := r.sightEndpoints()
+	if err := r.ctx.Err(); err != nil {
+		return err
+	}
+	const advice = "Nothing was changed. Give only the endpoints of the site that you mean"
+	answers := slices.DeleteFunc(slices.Clone(seen), func(s sighting) bool {
+		return s.MembersResponse == nil || r.group != "" && s.GroupId != r.Group()
+	})
+	for i, one := range answers {
+		for _, other := range answers[:i] {
+			if one.GroupId != other.GroupId {
+				return fmt.Errorf("%s is of group %s, and %s of group %s\n%s", other.address, groupName(other.GroupId), one.address, groupName(one.GroupId), advice)
+			} else if one.SiteId != other.SiteId && one.SiteId != 0 && other.SiteId != 0 {
+				return fmt.Errorf("%s and %s are of two sites, such as a group and its reserve\n%s", other.address, one.address, advice)
+			}
+		}
+	}
+	if unknown := r.strangers(seen); len(unknown) > 0 {
+		return fmt.Errorf("these endpoints do not answer, and may be of another site than the rest:\n%w\n%s, and leave out those that are down", errors.Join(unknown...), advice)
+	}
+	return nil
+}
+
+// strangers returns an error for each endpoint that is silent, and is no member of a site that has answered.
+func (r *run) strangers(seen []sighting) (unknown []error) {
+	guessed := len(r.endpoints) == 0 && os.Getenv("KEELHAUL_ENDPOINTS") == "" // A local group may have fewer than the default nine.
+	for _, one := range seen {
+		vouches := func(s sighting) bool {
+			return s.MembersResponse != nil && (guessed || s.address == one.address ||
+				slices.ContainsFunc(s.Members, func(m *pb.Member) bool { return addressOf(m.ClientUrl) == one.address }))
+		}
+		if !slices.ContainsFunc(seen, vouches) {
+			unknown = append(unknown, fmt.Errorf("%s: %w", one.address, one.silence))
+		}
+	}
+	return unknown
+}
+
+func (r *run) sightEndpoints() []sighting {
+	ctx, cancel := context.WithTimeout(r.ctx, min(r.timeout, strangersWait))
+	defer cancel()
+	seen := make([]sighting, len(r.config.Endpoints))
+	for i, endpoint := range r.config.Endpoints {
+		seen[i] = sighting{address: addressOf(endpoint), silence: context.DeadlineExceeded}
+	}
+	var mutex sync.Mutex
+	var asking sync.WaitGroup
+	for i, endpoint := range r.config.Endpoints {
+		asking.Go(func() {
+			for ctx.Err() == nil {
+				var answer *pb.MembersResponse
+				err := r.callAlone(endpoint, func(replica pb.KeelhaulClient) (err error) {
+					answer, err = replica.Members(ctx, new(pb.MembersRequest))
+					return err
+				})
+				mutex.Lock()
+				if seen[i].MembersResponse = answer; err != nil && ctx.Err() == nil {
+					seen[i].silence = errors.New(status.Convert(err).Message())
+				} else if err == nil && len(r.strangers(seen)) == 0 {
+					time.AfterFunc(membersWait, cancel)
+				}
+				if mutex.Unlock(); err == nil {
+					return
+				}
+				time.Sleep(askAgainAfter)
+			}
+		})
+	}
+	asking.Wait()
+	return seen
+}
+
+// callAlone makes calls at one endpoint, on a connection of their own.
+func (r *run) callAlone(endpoint string, call func(pb.KeelhaulClient) error) error {
+	security := insecure.NewCredentials()
+	if r.config.TLS != nil || strings.HasPrefix(endpoint, "https://") {
+		security = credentials.NewTLS(r.config.TLS)
+	}
+	conn, err := grpc.NewClient("passthrough:///"+addressOf(endpoint), grpc.WithTransportCredentials(security), grpc.WithNoProxy())
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	return call(pb.NewKeelhaulClient(conn))
+}
+
+func addressOf(endpoint string) string {
+	return strings.TrimSuffix(strings.TrimPrefix(strings.TrimPrefix(endpoint, "https://"), "http://"), "/")
+}

@@ -1,0 +1,48 @@
+package recovery
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/lab/cluster"
+)
+
+func endpointsOf(sites ...site) string {
+	var all []string
+	for _, s := range sites {
+		all = slices.Concat(all, s.Endpoints())
+	}
+	return "--endpoints=" + strings.Join(all, ",")
+}
+
+// waits fails unless the site is a reserve that nothing has filled.
+func (s site) waits(file string) {
+	s.t.Helper()
+	s.run("restore", file, "--drill")
+}
+
+func TestAReserveTakesOverOnlyIfThatIsAskedFor(t *testing.T) {
+	north, south, file := sites(t, cluster.Options{Replicas: 1})
+	south.refuses("--take-over", "restore", file)
+	south.refuses("--take-over", "restore", file, "--replace")
+	north.refuses("only for a reserve", "restore", file, "--take-over", "--replace")
+	south.waits(file)
+	north.stock(north.Endpoints()...).reads("lost")
+}
+
+func TestARestoreRefusesTheEndpointsOfTwoSites(t *testing.T) {
+	north, south, file := sites(t, cluster.Options{Replicas: 3})
+	both := endpointsOf(north, south)
+	north.refuses("two sites", "restore", file, "--replace", both)
+	north.refuses("two sites", "restore", file, "--take-over", both)
+
+	south.Kill(2) // A member that is down is no stranger.
+	south.run("restore", file, "--take-over")
+	north.refuses("two sites", "restore", file, "--replace", both)
+
+	south.Kill(0)
+	south.Kill(1)
+	north.refuses("may be of another site", "restore", file, "--replace", both)
+	north.stock(north.Endpoints()...).reads("lost")
+}
