@@ -23,7 +23,7 @@ func (r *certRun) revokeReplica(seat int) error {
 	if err != nil {
 		return err
 	}
-	lines, err := r.withdraw(list, &id, id.Generation > 0, theirs != nil)
+	lines, err := r.withdraw(list, &id, id.Generation > r.Group.FirstGeneration(), theirs != nil)
 	if err != nil {
 		return err
 	}

@@ -44,7 +44,10 @@ One that names no group, as --check shows, needs --from-group unnamed.
 FILE may be compressed with gzip or encrypted with age, and may be - for standard input.
 
 FILE may also be the directory of a mirror, which is restored at its last cut, or at
-the last by --at. The group is also given the mirror's latest revocations.`,
+the last by --at.
+
+Before any key, the group is given the copy's latest revocations, roles and trust.
+If some cannot be read or given, no key is changed.`,
 		Example: `  keelhaul restore north.backup --check
   keelhaul restore north.backup --replace
   keelhaul restore north.backup --prefix setpoints/ --dry-run
@@ -61,10 +64,10 @@ the last by --at. The group is also given the mirror's latest revocations.`,
 		if err := from.prepare(r.args[0]); err != nil {
 			return err
 		}
+		defer from.close()
 		if revoked.only {
 			return revoked.giveAlone(r, &from)
 		}
-		defer from.close()
 		verified, err := from.verify(r, !check)
 		switch {
 		case err != nil:
@@ -76,7 +79,13 @@ the last by --at. The group is also given the mirror's latest revocations.`,
 		case part.prefix != "":
 			return part.run(r, from.pages, verified, allowed)
 		}
-		return revoked.giveWith(r, &from, func() error { return r.takes(verified.Summary, allowed) }, func() error { return r.restore(from.pages, verified, allowed) })
+		if err := r.admit(verified.Summary, allowed); err != nil {
+			return err
+		}
+		if err := revoked.giveFirst(r, &from, verified); err != nil {
+			return err
+		}
+		return r.send(from.pages, verified, allowed)
 	}))
 	from.addFlags(command)
 	revoked.addFlags(command)
@@ -136,10 +145,7 @@ func (c consent) stranger(summary *pb.Summary, own uint64) error {
 // takes returns an error if the group is not to be given a backup. It only spares work, and explains:
 // the group itself checks that it is empty, in the step that closes it.
 func (r *run) takes(summary *pb.Summary, allowed consent) error {
-	if err := r.meetReserve(); err != nil {
-		return err
-	}
-	if err := r.requireOneSite(); err != nil {
+	if err := r.meetSite(); err != nil {
 		return err
 	}
 	response, err := r.state()
@@ -164,17 +170,24 @@ func (r *run) takes(summary *pb.Summary, allowed consent) error {
 	return nil
 }
 
-func (r *run) restore(pages backup.Pages, verified *backup.Verified, allowed consent) error {
-	summary := verified.Summary
-	if err := r.takes(summary, allowed); err != nil {
+// admit is takes, and then a person's yes if that is needed.
+func (r *run) admit(summary *pb.Summary, allowed consent) error {
+	if err := r.takes(summary, allowed); err != nil || !r.config.ForReserve || allowed.drill || allowed.takeOver {
 		return err
 	}
-	takesOver := r.config.ForReserve && !allowed.drill
-	if takesOver && !allowed.takeOver {
-		if err := r.confirmTakeover(); err != nil {
-			return err
-		}
+	return r.confirmTakeover()
+}
+
+// restore is for pages that come with no revocations.
+func (r *run) restore(pages backup.Pages, verified *backup.Verified, allowed consent) error {
+	if err := r.admit(verified.Summary, allowed); err != nil {
+		return err
 	}
+	return r.send(pages, verified, allowed)
+}
+
+func (r *run) send(pages backup.Pages, verified *backup.Verified, allowed consent) error {
+	summary := verified.Summary
 	pages = r.withBar("restoring", summary.Keys, pages)
 	if allowed.drill {
 		return r.drill(summary, verified.Final(pages))
@@ -195,7 +208,7 @@ func (r *run) restore(pages backup.Pages, verified *backup.Verified, allowed con
 	if opened.Epoch <= summary.Epoch {
 		return fmt.Errorf("restored at %v, which is not above the backup's epoch; restore again before clients connect", opened)
 	}
-	if takesOver {
+	if r.config.ForReserve {
 		defer r.warn(`The reserve has taken over. Run "keelhaul retire" now, or the old site may serve beside it.`)
 	}
 	if err := r.resumeAudits(verified.Audited); err != nil {

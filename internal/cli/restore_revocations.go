@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"crypto/ecdsa"
 	"errors"
 	"fmt"
 	"strings"
@@ -12,79 +14,98 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/config/rights"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/kv/backup"
 	"github.com/keelhaul/keelhaul/internal/mirror"
 )
 
-// revocations takes a mirror's signed lists, which also have the trust and the roles, to a group.
+// revocations takes the signed lists of a backup or a mirror, which also have the trust and the roles, to a group.
 type revocations struct {
-	only bool
+	only, ignoreMissing bool
 	// dir has the authority.
 	dir string
 }
 
 func (v *revocations) addFlags(command *cobra.Command) {
-	command.Flags().BoolVar(&v.only, "revocations-only", false, "give the group a mirror's revocations, roles and trust, and change no key")
-	command.Flags().StringVar(&v.dir, "dir", "", "the `directory` of the group to restore; needed only if the mirror's group has revoked replicas that this one has not")
-}
-
-func (v *revocations) giveAlone(r *run, from *source) error {
-	if err := from.prepareMirror(); err != nil {
-		return err
-	}
-	lists, err := mirror.Revocations(from.path, from.identities)
-	if err == nil {
-		err = v.give(r, lists)
-	}
-	switch {
-	case err != nil:
-		return err
-	case len(lists) == 0:
-		return r.print(map[string]int{"lists": 0}, "the mirror has no list of revocations")
-	}
-	return r.print(map[string]int{"lists": len(lists)}, "the group has the mirror's revocations")
-}
-
-// giveWith gives them before a restore, so that no revoked client sees its data. If that fails the restore goes
-// ahead all the same, since a region may be waiting for it, and the command fails afterwards.
-func (v *revocations) giveWith(r *run, from *source, allowed, restore func() error) error {
-	if !from.isMirror {
-		return restore()
-	}
-	if err := allowed(); err != nil {
-		return err
-	}
-	lists, unread := mirror.Revocations(from.path, from.identities)
-	failure := v.give(r, lists)
-	if errors.Is(failure, errPlainText) || errors.Is(failure, errOtherAuthority) {
-		r.warn("the mirror's revocations are left out: %v", failure)
-		failure = nil
-	} else if failure != nil {
-		r.warn("the group does not have the mirror's revocations yet: %v", failure)
-	}
-	if err := restore(); err != nil {
-		return err
-	}
-	if failure != nil {
-		failure = v.give(r, lists)
-	}
-	if err := errors.Join(unread, failure); err != nil {
-		// The cause is not wrapped, since its advice would say that nothing was changed.
-		return fmt.Errorf("the keys are restored, but revoked clients may still be served: %s\nGive the group the rest with --revocations-only", err.Error())
-	}
-	return nil
+	command.Flags().BoolVar(&v.only, "revocations-only", false, "give the group the copy's revocations, roles and trust, and change no key")
+	command.Flags().BoolVar(&v.ignoreMissing, "ignore-missing-revocations", false, "restore even if some revocations cannot be read or given, so that revoked clients may be served")
+	command.Flags().StringVar(&v.dir, "dir", "", "the `directory` of the group to restore; needed only if the copy's group has revoked replicas that this one has not")
 }
 
 var (
+	errNoList         = errors.New("the backup does not say what was revoked, since an earlier keelhaul made it")
 	errPlainText      = errors.New("the group was reached without TLS, and so knows no certificates")
 	errOtherAuthority = errors.New("the group has another authority")
 )
 
+// listsOf returns every list that can be read, and an error if there may be others. A mirror need not have been verified.
+func listsOf(from *source, verified *backup.Verified) ([][]byte, error) {
+	switch {
+	case from.isMirror:
+		return mirror.Revocations(from.path, from.identities)
+	case !verified.HasRevocations:
+		return nil, errNoList
+	case len(verified.Revocations) == 0:
+		return nil, nil
+	}
+	return [][]byte{verified.Revocations}, nil
+}
+
+func (v *revocations) giveAlone(r *run, from *source) (err error) {
+	var verified *backup.Verified
+	if !from.isMirror {
+		if verified, err = from.verify(r, false); err != nil {
+			return err
+		}
+	}
+	if err := r.meetSite(); err != nil {
+		return err
+	}
+	lists, unread := listsOf(from, verified)
+	switch err := v.give(r, lists); {
+	case err != nil:
+		return err
+	case unread != nil:
+		// The cause is not wrapped, since its advice would say that nothing was changed.
+		return fmt.Errorf("the group has the lists that could be read (%d), but revoked clients may still be served: %s", len(lists), unread.Error())
+	case len(lists) == 0:
+		return r.print(map[string]int{"lists": 0}, "the copy has no list of revocations")
+	}
+	return r.print(map[string]int{"lists": len(lists)}, "the group has the copy's revocations")
+}
+
+// giveFirst must succeed before a restore begins, so that no revoked client sees its data.
+func (v *revocations) giveFirst(r *run, from *source, verified *backup.Verified) error {
+	lists, unread := listsOf(from, verified)
+	if errors.Is(unread, errNoList) && !r.config.ForReserve {
+		return nil // A group that serves has a list of its own, and loses nothing by such a backup.
+	}
+	failure := v.give(r, lists)
+	if errors.Is(failure, errPlainText) || errors.Is(failure, errOtherAuthority) {
+		r.warn("the copy's revocations are left out: %v", failure)
+		return nil
+	}
+	missing := errors.Join(unread, failure)
+	switch {
+	case missing == nil || r.config.TLS == nil:
+		return nil
+	case r.interrupted() || errors.Is(failure, pb.Error_ERROR_DENIED):
+		return missing
+	case v.ignoreMissing:
+		r.warn("revoked clients may be served, until you revoke them again: %v", missing)
+		return nil
+	}
+	return fmt.Errorf("no key was changed, since revoked clients might then be served: %s\n"+
+		`To go on without what is missing, repeat your latest "keelhaul cert revoke" commands for this group, and add --ignore-missing-revocations`, missing.Error())
+}
+
+// give returns errOtherAuthority only if that is so of every list.
 func (v *revocations) give(r *run, lists [][]byte) (failure error) {
 	if len(lists) == 0 {
 		return nil
@@ -92,30 +113,37 @@ func (v *revocations) give(r *run, lists [][]byte) (failure error) {
 	if r.config.TLS == nil {
 		return errPlainText
 	}
-	signed, err := r.revoke(nil)
+	stored, authority, err := r.revoke(nil)
 	if err != nil {
 		return err
 	}
-	own, err := rights.ReadUnverified(signed)
+	own, err := rights.OpenRevocations(stored, authority)
 	if err != nil {
 		return err
 	}
+	foreign := 0
 	for _, signed := range lists {
-		if signed, err = v.sparingReplicas(signed, own, r.config.ForReserve); err == nil {
-			_, err = r.revoke(signed)
+		list, err := rights.OpenRevocations(signed, authority)
+		if err != nil {
+			foreign++
+		} else if !own.Covers(list) {
+			if list, err = v.sparingReplicas(list, own, r.config.ForReserve); err == nil {
+				_, _, err = r.revoke(list.Signed)
+			}
+			failure = errors.Join(failure, err)
 		}
-		failure = errors.Join(failure, err)
+	}
+	if foreign == len(lists) {
+		return errOtherAuthority
+	} else if foreign > 0 {
+		failure = errors.Join(failure, rights.ErrForged)
 	}
 	return failure
 }
 
 // sparingReplicas returns a list that shuts out none of a group's own replicas. A list names them by seat, so
 // what was said of r2 at the lost site would hit the r2 of this one. Only the authority can sign a list without those lines.
-func (v *revocations) sparingReplicas(signed []byte, own *rights.Revocations, toReserve bool) ([]byte, error) {
-	list, err := rights.ReadUnverified(signed)
-	if err != nil {
-		return nil, err
-	}
+func (v *revocations) sparingReplicas(list, own *rights.Revocations, toReserve bool) (*rights.Revocations, error) {
 	var peers, seats []string
 	for seat := range protocol.Seat(protocol.MaxSeats) {
 		name := config.PeerName(int(seat))
@@ -124,7 +152,7 @@ func (v *revocations) sparingReplicas(signed []byte, own *rights.Revocations, to
 		}
 	}
 	if len(peers) == 0 {
-		return signed, nil
+		return list, nil
 	}
 	if v.dir == "" {
 		return nil, fmt.Errorf("the list revokes %s, and would shut out this group's replicas in those seats; add --dir with this group's directory, to sign it again without them", strings.Join(seats, ", "))
@@ -133,47 +161,52 @@ func (v *revocations) sparingReplicas(signed []byte, own *rights.Revocations, to
 	if err != nil {
 		return nil, err
 	}
-	if list, err = authority.Verify(signed); err != nil {
-		return nil, errOtherAuthority
+	if _, err = authority.Verify(list.Signed); err != nil {
+		return nil, fmt.Errorf("--dir %s has another authority than this group", v.dir)
 	}
-	if list, err = authority.SignList(list.Without(peers...)); err != nil {
-		return nil, err
-	}
-	return list.Signed, nil
+	return authority.SignList(list.Without(peers...))
 }
 
-// revoke gives every endpoint a list, or none. It returns the list of the first that answers, which the group has stored.
-func (r *run) revoke(signed []byte) (stored []byte, failure error) {
-	ctx, cancel := context.WithTimeout(r.ctx, min(r.timeout, 10*time.Second))
+// revoke gives every endpoint a list, or none, until one answers. It returns the list that the group has stored, and the key that must have signed it.
+func (r *run) revoke(signed []byte) (stored []byte, authority *ecdsa.PublicKey, failure error) {
+	ctx, cancel := context.WithTimeout(r.ctx, r.timeout)
 	defer cancel()
 	var calls sync.WaitGroup
 	var first sync.Once
 	failures, answered := make([]error, len(r.config.Endpoints)), false
 	for i, endpoint := range r.config.Endpoints {
 		calls.Go(func() {
-			address := strings.TrimSuffix(strings.TrimPrefix(strings.TrimPrefix(endpoint, "https://"), "http://"), "/")
-			conn, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(credentials.NewTLS(r.config.TLS)), grpc.WithNoProxy())
-			if failures[i] = err; err != nil {
-				return
-			}
-			defer conn.Close()
-			answer, err := pb.NewKeelhaulClient(conn).Revoke(ctx, &pb.Revocations{List: signed}, grpc.MaxCallRecvMsgSize(rights.MaxListBytes))
-			switch refusal := status.Convert(err); {
-			case err == nil:
-				first.Do(func() { stored, answered = answer.List, true })
-				cancel()
-			case refusal.Code() == codes.PermissionDenied && refusal.Message() == rights.ErrForged.Error():
-				failures[i] = errOtherAuthority
-			default:
-				failures[i] = fmt.Errorf("%s: %s", address, refusal.Message())
+			for ; ctx.Err() == nil; time.Sleep(askAgainAfter) {
+				var answer *pb.Revocations
+				var from peer.Peer
+				err := r.callAlone(endpoint, func(replica pb.KeelhaulClient) (err error) {
+					answer, err = replica.Revoke(ctx, &pb.Revocations{List: signed}, grpc.MaxCallRecvMsgSize(rights.MaxListBytes), grpc.Peer(&from))
+					return err
+				})
+				switch refusal := status.Convert(err); {
+				case err == nil:
+					first.Do(func() { stored, authority, answered = answer.List, rootOf(&from), true })
+					cancel()
+				case refusal.Code() == codes.PermissionDenied && len(signed) == 0:
+					failures[i] = pb.Error_ERROR_DENIED
+					cancel()
+				case failures[i] == nil || ctx.Err() == nil:
+					failures[i] = fmt.Errorf("%s: %s", addressOf(endpoint), refusal.Message())
+				}
 			}
 		})
 	}
 	if calls.Wait(); answered {
-		return stored, nil
+		return stored, authority, nil
 	}
-	if failure = errors.Join(failures...); errors.Is(failure, errOtherAuthority) {
-		return nil, errOtherAuthority
+	return nil, nil, cmp.Or(errors.Join(failures...), ctx.Err())
+}
+
+// rootOf returns the key of the authority that has signed a replica's certificate.
+func rootOf(replica *peer.Peer) (key *ecdsa.PublicKey) {
+	info, _ := replica.AuthInfo.(credentials.TLSInfo)
+	for _, chain := range info.State.VerifiedChains {
+		key, _ = chain[len(chain)-1].PublicKey.(*ecdsa.PublicKey)
 	}
-	return nil, failure
+	return key
 }

@@ -34,6 +34,14 @@ type sighting struct {
 	silence error
 }
 
+// meetSite makes sure that the endpoints are of one site, and that the client is one which that site answers.
+func (r *run) meetSite() error {
+	if err := r.meetReserve(); err != nil {
+		return err
+	}
+	return r.requireOneSite()
+}
+
 // requireOneSite returns an error unless every endpoint is known to be of the same site: it says so, or is a member of one that does.
 func (r *run) requireOneSite() error {
 	seen := r.sightEndpoints()

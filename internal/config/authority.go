@@ -69,10 +69,14 @@ func (a *Authority) Lock() (unlock func(), err error) {
 // Keys returns the directory of a client's or a replica's credentials.
 func (a *Authority) Keys(name string) string { return filepath.Join(a.dir, "keys", name) }
 
-// Replica returns the identity in a seat's latest peer certificate.
+// Replica returns the identity in a seat's latest peer certificate. If the directory has none, as when another copy of it
+// has added the member, the generation is the site's first.
 func (a *Authority) Replica(seat int) rights.Identity {
 	keys := a.Keys(nameOf(seat))
 	id := rights.Identity{Name: PeerName(seat), Generation: readKeys(keys).generation()}
+	if a.Group != nil { // It is nil while Init makes the group.
+		id.Generation = max(id.Generation, a.Group.FirstGeneration())
+	}
 	if original := readSpare(filepath.Join(keys, SpareFile)); original != nil {
 		id.Generation = max(id.Generation, original.Keys.generation())
 	}
@@ -188,6 +192,9 @@ func (a *Authority) TLSTo(member manifest.Member, reached func()) (*tls.Config, 
 	}
 	security.VerifyConnection = func(state tls.ConnectionState) error {
 		shown := rights.Of(state.PeerCertificates[0])
+		if shown.Generation < a.Group.FirstGeneration() {
+			return errors.New("its certificate is of an earlier site")
+		}
 		other := shown.Name != nameOf(seat) || tenureIn(state.PeerCertificates[0]) != member.Tenure
 		if other || revoked.Revokes(&rights.Identity{Name: PeerName(seat), Generation: shown.Generation}) {
 			return errors.New("its certificate is revoked, or another replica's")

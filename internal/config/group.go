@@ -56,6 +56,9 @@ func firstGeneration(id identity, shared keyFiles) uint64 {
 	return uint64(succession) * ReserveGeneration
 }
 
+// FirstGeneration is the lowest that a certificate of this site's replicas has.
+func (c *Config) FirstGeneration() uint64 { return uint64(c.Succession) * ReserveGeneration }
+
 // successor returns the id and the succession of a new reserve for this group.
 func (c *Config) successor(hashKey []byte) ([16]byte, uint8, error) {
 	if c.Succession == math.MaxUint8 {

@@ -2,6 +2,8 @@ package config
 
 import (
 	"bytes"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"os"
 	"path/filepath"
@@ -81,5 +83,30 @@ func TestOnlyItsOwnOrderRetiresASite(t *testing.T) {
 	}
 	if err := south.KeepRetirement(order); !errors.Is(err, ErrNotItsOrder) {
 		t.Fatal("the reserve takes the old site's order:", err)
+	}
+}
+
+func TestAReservesMemberIsRevokedInACopyThatLacksItsKeys(t *testing.T) {
+	_, signer := makeSite(t, Plan{})
+	south, next := makeSite(t, Plan{Authority: signer.dir})
+	check(t, os.RemoveAll(next.Keys("r1")))
+	latest, stolen := next.Replica(0), rights.Of(south.PeerCertificate.Leaf)
+	if list := (&rights.Revocations{Below: new(rights.Revocations).All(&latest, true)}); !list.Revokes(&stolen) {
+		t.Fatalf("%v spares %v", list.Below, stolen)
+	}
+}
+
+func TestNoKeysOfTheOldSiteAnswerForTheReserve(t *testing.T) {
+	north, signer := makeSite(t, Plan{})
+	south, next := makeSite(t, Plan{Authority: signer.dir})
+	security, err := next.TLSTo(south.Members()[0], func() {})
+	check(t, err)
+	for site, welcome := range map[*Config]bool{north: false, south: true} {
+		pair, err := loadPair(site.Dir, "server")
+		check(t, err)
+		err = security.VerifyConnection(tls.ConnectionState{PeerCertificates: []*x509.Certificate{pair.Leaf}})
+		if peer := (peerRoll{south}).Admission(site.PeerCertificate.Leaf)(); (err == nil) != welcome || peer != welcome {
+			t.Errorf("site %d: the authority says %v, and a replica %v", site.Succession, err, peer)
+		}
 	}
 }

@@ -339,12 +339,13 @@ func TestRevocationsReachANewGroupWithoutShuttingOutItsReplicas(t *testing.T) {
 	south.await("the restore holds the list back", func() error {
 		if output, err := south.try("restore", files); err == nil {
 			t.Fatal(output)
-		} else if !strings.Contains(output, "the keys are restored") || !strings.Contains(output, "revokes r3") {
+		} else if !strings.Contains(output, "no key was changed") || !strings.Contains(output, "revokes r3") {
 			return fmt.Errorf("%w: %s", err, output)
 		}
 		return nil
 	})
 	south.run("restore", files, "--revocations-only", "--dir", south.Dir())
+	south.run("restore", files)
 	south.refuses(north.Dir(), "thief")
 	south.Kill(0) // so that r3 is needed
 	south.run("put", "k", "w")

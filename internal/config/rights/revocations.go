@@ -177,9 +177,6 @@ func OpenRevocations(signed []byte, authority *ecdsa.PublicKey) (*Revocations, e
 	})
 }
 
-// ReadUnverified decodes a list for somebody who only passes it on.
-func ReadUnverified(signed []byte) (*Revocations, error) { return decode(signed, nil) }
-
 // decode checks no signature if verify is nil.
 func decode(signed []byte, verify func(body, signature []byte) bool) (*Revocations, error) {
 	list := &Revocations{Below: make(map[string]uint64, min(len(signed), MaxStoredBytes)/usualLineBytes)}

@@ -19,6 +19,9 @@ type Verified struct {
 	*pb.Summary
 	Audited  []*pb.AuditSetRequest
 	Produced Producers
+	// Revocations and HasRevocations are as in the last page.
+	Revocations    []byte
+	HasRevocations bool
 	// Bytes is what the quota charges for the content.
 	Bytes int64
 	// final says of each pair in the file, in order, whether it is in the state that the backup ends with.
@@ -97,7 +100,7 @@ func verify(pages Pages, recount bool) (*Verified, error) {
 	for _, pair := range c.live {
 		final[pair.position] = true
 	}
-	return &Verified{summary, last.Audited, c.produced(), c.size(), final, last.Summary}, nil
+	return &Verified{summary, last.Audited, c.produced(), last.Revocations, last.HasRevocations, c.size(), final, last.Summary}, nil
 }
 
 // TooLargeError names a key that no request can hold. An etcd with a higher limit may have one.
