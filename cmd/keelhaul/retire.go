@@ -2,22 +2,24 @@ package main
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
-	"io"
+	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/keelhaul/keelhaul/internal/base/ask"
 	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/config/manifest"
-	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/server"
 )
 
 type retireFlags struct {
 	dir, successor string
+	beforeTakeover bool
 	timeout        time.Duration
 }
 
@@ -30,15 +32,19 @@ func retireCommand() *cobra.Command {
 its replicas. They keep their data, and close their client and peer ports. Clients
 that still use them then move to the reserve. Nothing else ever retires a site.
 
+Unless the reserve says on its HTTP ports that it has taken over, this asks first,
+or needs --before-takeover.
+
 It waits for replicas that are down, so leave it running until the site returns.
-It ends once so many have the order that the rest can never be a majority.
+It ends once a majority of the site's present voters have confirmed the order.
 The order is also written to DIR/keys/rN/retired, which you may copy by hand.`,
 		Example: "  keelhaul retire --dir north --for south",
 		Args:    cobra.NoArgs,
 		RunE:    flags.run,
 	}
 	command.Flags().StringVar(&flags.dir, "dir", "", "the old site's directory, with its authority")
-	command.Flags().StringVar(&flags.successor, "for", "", "the directory of its reserve, as a check that the two are not mixed up")
+	command.Flags().StringVar(&flags.successor, "for", "", "the directory of its reserve")
+	command.Flags().BoolVar(&flags.beforeTakeover, "before-takeover", false, "stop the site even if the reserve is empty or does not answer, as in a planned move")
 	command.Flags().DurationVar(&flags.timeout, "timeout", 0, "how long to wait for the old site (default: for ever)")
 	cobra.CheckErr(command.MarkFlagRequired("dir"))
 	cobra.CheckErr(command.MarkFlagRequired("for"))
@@ -57,11 +63,7 @@ func (f *retireFlags) run(command *cobra.Command, _ []string) error {
 	if !successor.Succeeds(authority.Group) {
 		return fmt.Errorf("%s is no reserve for %s, so nothing was retired; --dir is the site that must stop, and --for the one that goes on", f.successor, f.dir)
 	}
-	if err := learnMembers(command.Context(), authority); err != nil {
-		return err
-	}
-	order, err := authority.Retire()
-	if err != nil {
+	if err := f.consent(command, successor); err != nil {
 		return err
 	}
 	ctx, out := command.Context(), command.OutOrStdout()
@@ -70,69 +72,62 @@ func (f *retireFlags) run(command *cobra.Command, _ []string) error {
 		ctx, cancel = context.WithTimeout(ctx, f.timeout)
 		defer cancel()
 	}
-	fmt.Fprintf(out, "The order is signed. Waiting for the replicas of %s to take it.\n", f.dir)
-	members := authority.Group.Manifest().Membership()
-	left := members.Seats() &^ deliverRetirement(ctx, authority, order, out)
-	if members.IsMajority(left) {
-		return fmt.Errorf("the site may still serve, since the order has not reached %s; run this again, or copy keys/rN/%s to their machines", strings.Join(left.Names(), " "), config.RetiredFile)
+	r := retirement{Authority: authority, successor: successor, out: out}
+	if r.order, err = authority.Retire(); err != nil {
+		return err
 	}
-	if fmt.Fprintln(out, "The site is retired."); left != 0 {
-		fmt.Fprintf(out, "Without the order, but too few to serve: %s.\n", strings.Join(left.Names(), " "))
+	fmt.Fprintf(out, "The order is signed. Waiting for the replicas of %s to take it.\n", f.dir)
+	if err := r.deliver(ctx); err != nil {
+		return err
+	}
+	left := strings.Join((r.voters() &^ r.seatsOf(r.retired)).Names(), " ")
+	switch {
+	case r.isDone():
+	case r.isHopeless():
+		return fmt.Errorf("the order cannot reach %s, since the reserve has their addresses. If those machines still exist, copy keys/rN/%s to them before they start", left, config.RetiredFile)
+	default:
+		return fmt.Errorf("the site may still serve, since the order has not reached %s; run this again, or copy keys/rN/%s to their machines", left, config.RetiredFile)
+	}
+	if fmt.Fprintln(out, "The site is retired."); left != "" {
+		fmt.Fprintf(out, "Without the order, but too few to serve: %s.\n", left)
 	}
 	return nil
 }
 
-// deliverRetirement returns the seats that have the order, once the rest are no majority or ctx ends.
-func deliverRetirement(ctx context.Context, authority *config.Authority, order []byte, out io.Writer) (retired protocol.Seats) {
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	members := authority.Group.Manifest().Membership()
-	var mutex sync.Mutex
-	var telling sync.WaitGroup
-	for _, member := range authority.Group.Members() {
-		telling.Go(func() {
-			for told := false; ; told = true {
-				err := offerRetirement(ctx, authority, member, order)
-				if err == nil {
-					break
-				}
-				if !told && ctx.Err() == nil {
-					mutex.Lock()
-					fmt.Fprintf(out, "%s does not take it yet: %v\n", member.Seat, err)
-					mutex.Unlock()
-				}
-				select {
-				case <-ctx.Done():
-					return
-				case <-time.After(100 * time.Millisecond):
-				}
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			fmt.Fprintf(out, "%s has it.\n", member.Seat)
-			if retired = retired.With(member.Seat); !members.IsMajority(members.Seats() &^ retired) {
-				time.AfterFunc(2*server.RetiresWithin, stop) // The others may be about to answer.
-			}
-		})
+// consent returns nil if the reserve serves, or the operator means to stop the site all the same.
+func (f *retireFlags) consent(command *cobra.Command, successor *config.Config) error {
+	if f.beforeTakeover {
+		return nil
 	}
-	telling.Wait()
-	return retired
+	doubt := awaitTakeover(command.Context(), successor)
+	if doubt == nil {
+		return nil
+	}
+	warning := fmt.Sprintf("The reserve in %s %v, so with %s stopped no site may serve.", f.successor, doubt, f.dir)
+	if keyboard, screen := command.InOrStdin(), command.OutOrStdout(); ask.Possible(keyboard, screen) && ask.Yes(keyboard, screen, warning) {
+		return nil
+	}
+	return fmt.Errorf("nothing was retired, since the reserve in %s %w\nRestore there first, or add --before-takeover", f.successor, doubt)
 }
 
-// offerRetirement returns nil if a replica has the order. One that had it already answers only on its HTTP port.
-func offerRetirement(ctx context.Context, authority *config.Authority, member manifest.Member, order []byte) error {
-	brief, cancel := context.WithTimeout(ctx, briefTimeout)
-	defer cancel()
-	err := authority.Post(brief, member, server.RetirePath, order, func(io.Reader) error { return nil })
-	if err == nil {
-		time.Sleep(server.RetiresWithin)
-		return nil
+// awaitTakeover returns nil if a reserve has been filled, and otherwise what is known of it. Its replicas show a restore a little late.
+func awaitTakeover(ctx context.Context, reserve *config.Config) error {
+	for deadline := time.Now().Add(replicasTimeout); ; time.Sleep(offerEvery) {
+		views := surveyGroup(ctx, reserve)
+		switch {
+		case slices.ContainsFunc(views, func(v view) bool { return v.State == string(consensus.StateServing) && !statusIn(v).Reserve }):
+			return nil
+		case ctx.Err() == nil && time.Now().Before(deadline):
+		case slices.ContainsFunc(views, func(v view) bool { return statusIn(v).Reserve }):
+			return errors.New("has no data yet")
+		default:
+			return errors.New("does not say on its HTTP ports that it serves")
+		}
 	}
-	var v view
-	group := authority.Group
-	if v.fetch(ctx, group.AddressesOf(member).HTTP) == nil && v.State == server.StateRetired &&
-		v.Name == member.Seat.String() && v.Group == group.GroupName() && v.Succession == group.Succession {
-		return nil
-	}
-	return err
+}
+
+// statusIn returns all that a replica has said, or nothing if it did not answer.
+func statusIn(v view) (status server.Status) {
+	_ = json.Unmarshal(v.whole, &status)
+	return status
 }

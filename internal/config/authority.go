@@ -221,7 +221,8 @@ func (a *Authority) Post(ctx context.Context, to manifest.Member, path string, b
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("it answers %s", response.Status)
+		reason, _ := io.ReadAll(io.LimitReader(response.Body, 256)) // The status is enough without it.
+		return fmt.Errorf("it answers %s: %q", response.Status, bytes.TrimSpace(reason))
 	}
 	return read(response.Body)
 }

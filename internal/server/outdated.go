@@ -40,6 +40,9 @@ func standBy(ctx context.Context, c *config.Config, progress func(needs uint64),
 			return false
 		}
 		status.Voters = c.Manifest().Membership().Seats().Names()
+		if status.State == StateRetired {
+			status.Manifest = new(string(c.Manifest().Public()))
+		}
 		if before := latest.Swap(status); before == nil || before.Reason != status.Reason {
 			slog.Error(status.Reason, "event", status.State)
 		}

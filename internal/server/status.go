@@ -43,6 +43,8 @@ type Status struct {
 	Region string `json:"region,omitempty"`
 	// Voters names the seats that the group counts.
 	Voters []string `json:"voters"`
+	// Manifest is the signed list of a retired replica's members, which is empty if they are the founders.
+	Manifest *string `json:"manifest,omitempty"`
 	// Addresses has the HTTP address of each member.
 	Addresses []string `json:"addresses,omitempty"`
 	// RollCall says that a roll call opened the epoch. LastResetEpoch is the latest that none opened, or 1.

@@ -212,14 +212,7 @@ func TestARetiredSiteServesNobody(t *testing.T) {
 	c := north.stock(slices.Concat(north.Endpoints(), south.Endpoints())...)
 	c.reads("lost")
 
-	// The authority's copy of the directory is not the one that the replicas run in.
-	office := filepath.Join(t.TempDir(), "north")
-	for _, part := range []string{"authority", "keys"} {
-		must(0, os.CopyFS(filepath.Join(office, part), os.DirFS(filepath.Join(north.Dir(), part))))
-	}
-	for _, path := range must(filepath.Glob(filepath.Join(north.Dir(), "*.toml"))) {
-		must(0, os.WriteFile(filepath.Join(office, filepath.Base(path)), must(os.ReadFile(path)), 0o600))
-	}
+	office := north.office()
 	northReturns := north.powerOff()
 	south.run("restore", file, "--take-over")
 	c.reads("kept")
