@@ -51,7 +51,7 @@ func TestDamageThatMayHideARevocationIsReported(t *testing.T) {
 
 func TestAFolderUnderAnotherKeyWithholdsNoOtherList(t *testing.T) {
 	story(t, 1, func(_ *testing.T, s *site) {
-		earlier, later := must(age.GenerateX25519Identity()), must(age.GenerateX25519Identity())
+		earlier, later := must(age.GenerateHybridIdentity()), must(age.GenerateHybridIdentity())
 		s.Recipients = []age.Recipient{earlier.Recipient()}
 		s.revokes("first")
 		aside, old := s.t.TempDir(), must(list(s.Dir))[0]
