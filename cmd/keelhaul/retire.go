@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
 	"time"
@@ -37,7 +38,8 @@ or needs --before-takeover.
 
 It waits for replicas that are down, so leave it running until the site returns.
 It ends once a majority of the site's present voters have confirmed the order.
-The order is also written to DIR/keys/rN/retired, which you may copy by hand.`,
+The order is also written to DIR/keys/rN/retired, which you may copy by hand.
+The reserve's directory gets the record of the certificates that the old one has issued.`,
 		Example: "  keelhaul retire --dir north --for south",
 		Args:    cobra.NoArgs,
 		RunE:    flags.run,
@@ -76,6 +78,11 @@ func (f *retireFlags) run(command *cobra.Command, _ []string) error {
 	if r.order, err = authority.Retire(); err != nil {
 		return err
 	}
+	unrecorded := f.bequeath(command, authority)
+	if unrecorded != nil {
+		unrecorded = fmt.Errorf("%s may not know all that %s has issued and revoked: %w", f.successor, f.dir, unrecorded)
+		fmt.Fprintln(command.ErrOrStderr(), unrecorded) // now too, since the wait may be long
+	}
 	fmt.Fprintf(out, "The order is signed. Waiting for the replicas of %s to take it.\n", f.dir)
 	if err := r.deliver(ctx); err != nil {
 		return err
@@ -91,7 +98,21 @@ func (f *retireFlags) run(command *cobra.Command, _ []string) error {
 	if fmt.Fprintln(out, "The site is retired."); left != "" {
 		fmt.Fprintf(out, "Without the order, but too few to serve: %s.\n", left)
 	}
-	return nil
+	return unrecorded
+}
+
+// bequeath tells the reserve's directory, if that has the authority, what the old one has issued and the reserve has revoked.
+func (f *retireFlags) bequeath(command *cobra.Command, old *config.Authority) error {
+	heir, err := config.OpenAuthority(f.successor)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err == nil {
+		err = heir.LearnRecords(old)
+	}
+	if err != nil || f.beforeTakeover {
+		return err
+	}
+	return learnRevocations(command.Context(), command.OutOrStdout(), f.successor)
 }
 
 // consent returns nil if the reserve serves, or the operator means to stop the site all the same.

@@ -66,6 +66,9 @@ func describe(reset epochJSON) string {
 	switch {
 	case reset.RollCall:
 		return text + fmt.Sprintf("  a roll call went on from index %d, and lost nothing unless a majority of disks were old or dead\n", reset.LastIndex)
+	case reset.Complete && (reset.Previous == reset.Restored || reset.Previous == client.Stamp{}):
+		// So it is after a takeover, since a reserve cannot know how far the old site got.
+		return text + fmt.Sprintf("  restored a backup of %v\n  may have lost: writes after that\n", reset.Restored)
 	case reset.Complete:
 		return text + fmt.Sprintf("  restored a backup of %v, in place of %v\n", reset.Restored, reset.Previous)
 	case reset.Restored != client.Stamp{}:

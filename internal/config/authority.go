@@ -84,8 +84,8 @@ func (a *Authority) Replica(seat int) rights.Identity {
 }
 
 // RenewReplica gives a replica new keys, for the identity that it had. The certificate
-// that it shows clients names the host in its configuration, and any others. With none given, it keeps those that it had.
-func (a *Authority) RenewReplica(seat int, hosts []string) error {
+// that it shows clients names the host in its configuration, and the others that [RenewedHosts] returns.
+func (a *Authority) RenewReplica(seat int, hosts []string, forget ...string) error {
 	if member, listed := a.Group.Manifest().Member(protocol.Seat(seat)); listed {
 		if err := a.supply(member); err != nil {
 			return err
@@ -104,12 +104,12 @@ func (a *Authority) RenewReplica(seat int, hosts []string) error {
 	}
 	host, _ := hostOf(c.own().Client)
 	accepted := decodeSpare(c.source.accepted)
-	if len(hosts) == 0 {
-		shown, err := accepted.Keys.certificate("server.crt")
-		if err != nil {
-			return err
-		}
-		hosts = HostsOf(shown)
+	shown, err := accepted.Keys.certificate("server.crt")
+	if err == nil {
+		hosts, err = RenewedHosts(shown, hosts, forget)
+	}
+	if err != nil {
+		return err
 	}
 	var w writer
 	w.keepError(os.MkdirAll(a.Keys(c.Name), 0o700))

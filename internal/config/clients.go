@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -61,17 +62,24 @@ func (a *Authority) Issued(name string) ([]*x509.Certificate, error) {
 	return all, nil
 }
 
-// Clients describes the certificates on record for each client, in order of their names.
-func (a *Authority) Clients(list *rights.Revocations, now time.Time) ([][]rights.Listing, error) {
+func (a *Authority) recordedNames() (names []string, _ error) {
 	entries, err := os.ReadDir(a.records())
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	var names []string
 	for _, entry := range entries {
 		if name, found := strings.CutSuffix(entry.Name(), ".crt"); found {
 			names = append(names, name)
 		}
+	}
+	return names, nil
+}
+
+// Clients describes the certificates on record for each client, in order of their names.
+func (a *Authority) Clients(list *rights.Revocations, now time.Time) ([][]rights.Listing, error) {
+	names, err := a.recordedNames()
+	if err != nil {
+		return nil, err
 	}
 	clients := make([][]rights.Listing, len(names))
 	return clients, sideBySide(len(names), func(i int) error {
@@ -81,6 +89,40 @@ func (a *Authority) Clients(list *rights.Revocations, now time.Time) ([][]rights
 		}
 		return err
 	})
+}
+
+// LearnRecords adds the certificates that the directory of an earlier site has on record.
+// What this directory has issued itself stays its latest, since it has the key of that.
+func (a *Authority) LearnRecords(old *Authority) error {
+	unlock, err := a.Lock()
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	names, err := old.recordedNames()
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	err = sideBySide(len(names), func(i int) error {
+		theirs, err := old.Issued(names[i])
+		own, failure := a.Issued(names[i])
+		if err != nil || failure != nil && !errors.Is(failure, ErrUnknownClient) {
+			return cmp.Or(err, failure)
+		}
+		had := len(own)
+		all := append(slices.DeleteFunc(own, func(c *x509.Certificate) bool { return slices.ContainsFunc(theirs, c.Equal) }), theirs...)
+		if len(all) == had {
+			return nil
+		}
+		var text []byte
+		for _, certificate := range all {
+			text = append(text, issued{certificate: certificate}.certificatePEM()...)
+		}
+		var w writer
+		w.write(a.record(names[i]), text, 0o644)
+		return w.err
+	})
+	return cmp.Or(err, syncPath(a.records()), syncPath(filepath.Dir(a.records())))
 }
 
 // sideBySide runs enough jobs at once for the file system to combine their syncs.

@@ -420,18 +420,23 @@ func TestRenewalTakesEffectBesideDamage(t *testing.T) {
 	}
 }
 
-func TestRenewalKeepsTheHostsUnlessOthersAreGiven(t *testing.T) {
+func TestRenewalKeepsEachHostThatIsNotForgotten(t *testing.T) {
 	dir, _ := mustInit(t, Plan{Replicas: 1})
 	authority, err := OpenAuthority(dir)
 	check(t, err)
+	var forget []string
 	renew := func(hosts ...string) string {
-		check(t, authority.RenewReplica(0, hosts))
+		check(t, authority.RenewReplica(0, hosts, forget...))
 		shown, err := readKeys(authority.Keys("r1")).certificate("server.crt")
 		check(t, err)
 		return fmt.Sprint(shown.DNSNames, shown.IPAddresses)
 	}
-	if first, second, third := renew("spare", "10.0.0.7"), renew(), renew("other"); second != first || third != "[localhost other] [127.0.0.1 ::1]" {
+	if first, second, third := renew("spare", "10.0.0.7"), renew(), renew("other"); second != first || third != "[localhost spare other] [127.0.0.1 ::1 10.0.0.7]" {
 		t.Error(first, second, third)
+	}
+	forget = []string{"spare", "10.0.0.7"}
+	if got := renew(); got != "[localhost other] [127.0.0.1 ::1]" || authority.RenewReplica(0, nil, "spare") == nil {
+		t.Error(got)
 	}
 }
 

@@ -88,6 +88,17 @@ func HostsOf(certificate *x509.Certificate) []string {
 	return hosts
 }
 
+// RenewedHosts returns the hosts for a certificate's successor. Clients may use any that it has, so one goes only if it is named.
+func RenewedHosts(last *x509.Certificate, more, forget []string) ([]string, error) {
+	hosts := HostsOf(last)
+	for _, host := range forget {
+		if !slices.Contains(hosts, host) {
+			return nil, fmt.Errorf("the last certificate does not name %q, but %s", host, strings.Join(hosts, ", "))
+		}
+	}
+	return append(slices.DeleteFunc(hosts, func(host string) bool { return slices.Contains(forget, host) }), more...), nil
+}
+
 // serveAt makes a client's certificate a server's too.
 func serveAt(template *x509.Certificate, hosts []string) error {
 	if len(hosts) == 0 {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -52,4 +53,28 @@ func TestAReserveWaitsForRevocationsThatACopyLacks(t *testing.T) {
 	south.run("restore", earlier, "--take-over", "--ignore-missing-revocations")
 	south.stock(south.Endpoints()...).reads("kept")
 	north.run("restore", earlier, "--replace")
+}
+
+func TestTheReservesDirectoryKnowsTheFleetAfterATakeover(t *testing.T) {
+	north, south, file := sites(t, cluster.Options{Replicas: 1, TLS: true})
+	office := north.office()
+	for _, line := range []string{"issue thief --all", "issue rtu --read a", "renew rtu --read b", "renew client", "revoke thief"} {
+		north.run(append(strings.Fields("cert "+line), "--dir", office)...)
+	}
+	north.run("backup", file)
+	south.run("restore", file, "--take-over")
+	south.run("retire", "--dir", office, "--for", south.Dir())
+	south.says(`(?m)^rtu +2 +read "b".*\nthief +revoked`, "cert", "list", "--dir", south.Dir())
+	south.says(`rtu may read "b"`, "cert", "renew", "rtu", "--dir", south.Dir())
+	south.run("cert", "revoke", "client", "--old", "--dir", south.Dir()) // which must spare the key that south has
+	south.says("restored a backup of .*\n  may have lost: writes after", "epochs")
+}
+
+// says tries again while the command fails or lacks a pattern, since a busy replica may miss a brief question.
+func (s site) says(pattern string, args ...string) {
+	s.t.Helper()
+	s.await("keelhaul "+strings.Join(args, " ")+" says "+pattern, func(context.Context) bool {
+		output, err := s.command(args...).CombinedOutput()
+		return err == nil && regexp.MustCompile(pattern).Match(output)
+	})
 }
