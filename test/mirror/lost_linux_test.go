@@ -345,8 +345,8 @@ func TestRevocationsReachANewGroupWithoutShuttingOutItsReplicas(t *testing.T) {
 		return nil
 	})
 	south.run("restore", files, "--revocations-only", "--dir", south.Dir())
-	south.run("restore", files)
 	south.refuses(north.Dir(), "thief")
+	south.run("restore", files, "--dir", south.Dir())
 	south.Kill(0) // so that r3 is needed
 	south.run("put", "k", "w")
 }
