@@ -301,7 +301,7 @@ func TestALostGroupComesBackAsAPrefixOfItsHistory(t *testing.T) {
 	// Damage that nobody is left to mend costs the cuts after it, and says so.
 	flip("*", func(size int) int { return size - 20 })
 	_, before, _ := target.Epochs(t.Context())
-	restore = append([]string{"restore", "--from-group", fmt.Sprintf("%016x", north.ID)}, restore[1:]...)
+	restore = append([]string{"restore", "--ignore-missing-revocations", "--from-group", fmt.Sprintf("%016x", north.ID)}, restore[1:]...)
 	output, err := south.try(append(restore, last)...)
 	offered := regexp.MustCompile(`can be had is (\S+)`).FindStringSubmatch(output)
 	if _, after, _ := target.Epochs(t.Context()); err != nil && (offered == nil || after != before) {
