@@ -75,7 +75,7 @@ func (k *claim) err() error {
 
 func claimFiles(c *config.Config) error {
 	origin := inspect(c)
-	if !format.Opens(origin.Version) {
+	if !format.Opens(origin.Version) || !replica.RulesOnDisk(ReplicaConfig(c)).Known() {
 		return errOutdated
 	}
 	group, foreign, spareErr := c.ForeignGroup()

@@ -13,6 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/format"
 	"github.com/keelhaul/keelhaul/internal/base/version"
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/server/worker"
 )
 
@@ -20,6 +21,9 @@ import (
 func reasonToLeaveFiles(c *config.Config) (state, reason string) {
 	found := inspect(c).Version
 	if format.Opens(found) {
+		if rules := replica.RulesOnDisk(ReplicaConfig(c)); !rules.Known() {
+			return "outdated", fmt.Sprintf("its log has rules %d, and this program knows only those up to %d; its files are left alone, so install the later keelhaul", rules, format.Current)
+		}
 		return "", ""
 	}
 	advice := "install the later keelhaul"
@@ -35,7 +39,7 @@ func reasonToLeaveFiles(c *config.Config) (state, reason string) {
 func standBy(ctx context.Context, c *config.Config, progress func(needs uint64), why func(*config.Config) (state, reason string)) error {
 	var latest atomic.Pointer[Status]
 	mustWait := func() bool {
-		status := &Status{Name: c.Name, Version: version.String(), Group: c.GroupName(), Succession: c.Succession, Region: c.Region, DiskFormat: format.Disk, WireFormat: format.Wire}
+		status := &Status{Name: c.Name, Version: version.String(), Group: c.GroupName(), Succession: c.Succession, Region: c.Region, DiskFormat: format.Disk, WireFormat: format.Wire, Fingerprint: format.Fingerprint}
 		if status.State, status.Reason = why(c); status.State == "" {
 			return false
 		}

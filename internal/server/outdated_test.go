@@ -18,6 +18,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/base/format"
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/storage/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 	"github.com/keelhaul/keelhaul/internal/storage/wal"
@@ -50,6 +51,31 @@ func TestLaterFormatIsLeftAloneAndCorruptionInItsPlaceIsHealed(t *testing.T) {
 	must(t, os.WriteFile(m.Mark, mark, 0o600))
 	agree(t, group...)
 	m.reads("k", "v", written)
+}
+
+func TestALogOfLaterRulesIsLeftAlone(t *testing.T) {
+	m := newGroup(t, 1)[0]
+	files, mark := ReplicaConfig(m.Config), protocol.FirstMark(m.Secret[:], 1, 0)
+	mark.Head.Rules = format.Current + 1
+	m.Signer().SignEntry(&mark.Head)
+	m.Signer().SignMark(&mark)
+	log, _, err := wal.Open(files.Log, files.Marks, files.MarkName, files.Binding, wal.Options{Secret: files.Secret}, func(checksum.Hash, []byte) (uint64, bool) { return 0, false })
+	must(t, err)
+	must(t, errors.Join(log.Append(nil, protocol.Encode(nil, &mark)), log.Close()))
+	want, _ := os.ReadFile(m.Mark)
+	if err := claimFiles(m.Config); !errors.Is(err, errOutdated) {
+		t.Error("a volume that comes late with such files gives", err)
+	}
+	start(m)
+	eventually(t, func(context.Context) error {
+		if _, text := m.page("/readyz"); !strings.Contains(text, "install the later") {
+			return errors.New(text)
+		}
+		return nil
+	})
+	if now, _ := os.ReadFile(m.Mark); !bytes.Equal(now, want) {
+		t.Fatal("the mark was changed")
+	}
 }
 
 // rewriteAsEarlier turns a file's frames into those of a format that is too old to open, under a secret.

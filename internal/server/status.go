@@ -60,6 +60,8 @@ type Status struct {
 	// DiskFormat and WireFormat are those that it writes and speaks.
 	DiskFormat int `json:"disk_format"`
 	WireFormat int `json:"wire_format"`
+	// Fingerprint stands for how it applies an entry. Replicas connect only if they agree on that too.
+	Fingerprint string `json:"fingerprint"`
 	// DiskFreeBytes is the space available on the file system of the data directory.
 	DiskFreeBytes uint64 `json:"disk_free_bytes"`
 	// DiskTrouble is "full" or "failing" while the disk gives errors, which it may do while the replica serves.
@@ -147,7 +149,7 @@ func (s *server) status(detailed bool) Status {
 		LeaderChanges: m.leaderChanges.Load(), Resets: m.resets.Load(), RepairBytes: m.repairBytes.Load(), LostRevisions: m.lostRevisions.Load(),
 		Group: s.config.GroupName(), Region: s.config.Region, Version: version.String(), DiskFreeBytes: diskFreeBytes(s.config.DataDir), DiskTrouble: s.diskTrouble(),
 	}
-	status.DiskFormat, status.WireFormat = format.Disk, format.Wire
+	status.DiskFormat, status.WireFormat, status.Fingerprint = format.Disk, format.Wire, format.Fingerprint
 	status.Succession, status.Reserve = s.config.Succession, s.unfilled() && view.State == consensus.StateServing
 	status.LeasesStandStill = m.state.leasesStandStill.Load()
 	status.Voters = s.config.Manifest().Membership().Seats().Names()
