@@ -124,6 +124,9 @@ func (b *backupReader) readTrails(piece *pb.Piece, room int64) (all bool) {
 			}
 			return all
 		})
+		if all && cursor.Read < t.Appended { // The rest have been dropped, and no later number shows that.
+			cursor.Read, cursor.Last, cursor.LatestMillis = t.Appended, 0, max(cursor.LatestMillis, t.DroppedMillis)
+		}
 	}
 	return all
 }
@@ -204,7 +207,9 @@ func (b *backupReader) cut(r *pb.MirrorRequest) *pb.Cut {
 	if cut.RevocationsVersion = b.keep(version); cut.Whole || !bytes.Equal(version, r.RevocationsVersion) {
 		cut.Revocations = b.keep(list)
 	}
-	cut.Summary = b.summary(count)
+	if cut.Summary = b.summary(count); b.host.Time != nil {
+		cut.Time = b.host.Time()
+	}
 	return cut
 }
 

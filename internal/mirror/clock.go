@@ -35,9 +35,19 @@ func (r reading) since(earlier reading) time.Duration {
 	return max(r.ran-earlier.ran, r.wall.Sub(earlier.wall))
 }
 
-// step is by how much the wall's time has been set since an earlier reading.
-func (r reading) step(earlier reading) time.Duration {
-	return r.wall.Sub(earlier.wall) - (r.ran - earlier.ran)
+// ahead returns by how much the wall's time was ahead of the group's at a cut, or 0 if that is within slack or unknown.
+func (a *arrival) ahead() time.Duration {
+	group := a.Cut.GetTime()
+	if group == nil {
+		return 0
+	}
+	if by := a.answered.wall.Add(-a.answered.since(a.asked)).Sub(time.UnixMilli(group.Latest())); by > slack {
+		return by
+	}
+	if by := a.answered.wall.Sub(time.UnixMilli(group.Earliest())); by < -slack {
+		return by
+	}
+	return 0
 }
 
 // outlived reports whether a file is older than some age by both times.

@@ -44,6 +44,11 @@ func (s *site) put(key, value string) {
 	})
 }
 
+// tellsTime gives the group a clock that is right.
+func (s *site) tellsTime() {
+	s.machine.Time = func() *pb.AuditLabel { return &pb.AuditLabel{Millis: time.Now().UnixMilli()} }
+}
+
 func (s *site) refuses(at time.Time, why string) {
 	s.t.Helper()
 	if cut, err := s.read(at); err == nil || !strings.Contains(err.Error(), why) {
@@ -57,6 +62,7 @@ func TestAWrongClockDropsNoFileAndHidesNoCut(t *testing.T) {
 			story(t, 1, func(t *testing.T, s *site) {
 				s.writes, s.Keep = 2, 20*time.Second // for a base in every five
 				log := s.logbook()
+				s.tellsTime()
 				set := func(skew time.Duration) {
 					if boots {
 						s.stop()
@@ -109,6 +115,23 @@ func TestATimeThatTheClockShowedTwiceNeedsAStamp(t *testing.T) {
 		if must(s.read(s.wall())); len(must(Survey(s.Dir))) != 2 {
 			t.Error(Survey(s.Dir))
 		}
+	})
+}
+
+// A machine with no clock of its own boots at the time when it stopped.
+func TestASlowClockGivesNoLaterWritesForATimeInAGap(t *testing.T) {
+	story(t, 1, func(t *testing.T, s *site) {
+		s.tellsTime()
+		s.run(2 * time.Second)
+		inGap := time.Now().Add(20 * time.Second)
+		time.Sleep(time.Minute)
+		s.skew.Store(int64(-41 * time.Second))
+		s.run(3 * time.Second)
+		s.refuses(inGap, "differed from the group's")
+		if _, _, err := Around(s.Dir, inGap); err == nil {
+			t.Error("there are cuts around that time")
+		}
+		must(s.read(must(s.read(latest))))
 	})
 }
 

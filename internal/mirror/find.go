@@ -12,7 +12,7 @@ import (
 )
 
 // Cuts are in the order of the group's history. Their times are only labels, which may jump either way.
-// So a time names a cut only if it lies just after that cut, and just after no other.
+// So a time names a cut only if it lies just after that cut, and just after no other, and the group's clock did not differ.
 
 const (
 	// slack is for how long a cut stands for the group after it was asked for. A mirror that is further behind says so.
@@ -152,7 +152,7 @@ type place struct {
 
 // covers reports whether its cut stands for a time that lies in it.
 func (p place) covers(at time.Time) bool {
-	if p.cut == nil || p.cut.Time.Equal(at) || p.damage != nil {
+	if p.cut == nil || p.cut.Time.Equal(at) || p.damage != nil || p.cut.last.AheadMillis != 0 {
 		return p.cut != nil && p.cut.Time.Equal(at)
 	}
 	if p.next == nil || p.cut.last.RanMillis == 0 || p.idle() {
@@ -195,6 +195,8 @@ func locate(folders []folder, at time.Time) (place, error) {
 		return place{}, offer(p.damage, p.cut)
 	case len(others) > 1:
 		return place{}, whichTime(at, others)
+	case len(others) == 1 && others[0].cut.last.AheadMillis != 0:
+		return place{}, clockDiffered(at, others[0].cut)
 	case len(others) == 1:
 		return others[0], nil
 	case len(stretches) == 0:
@@ -246,6 +248,12 @@ func placesIn(stretches []stretch, i int, at time.Time) (places []place) {
 		places = append(places, last)
 	}
 	return places
+}
+
+func clockDiffered(at time.Time, cut *Moment) error {
+	return fmt.Errorf("the mirror's clock differed from the group's, so no cut is known to be of %s\n"+
+		"The last before it by the mirror's clock is that of %s, when the group's showed about %s. Give the time of a cut by the mirror's clock, if you mean that",
+		Time(at), Time(cut.Time), Time(time.UnixMilli(cut.last.Millis-cut.last.AheadMillis)))
 }
 
 func whichTime(at time.Time, places []place) error {

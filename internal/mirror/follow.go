@@ -77,8 +77,8 @@ type follower struct {
 	// idle is the last cut, if that changed nothing and has not been stored. The last that was stored arrived at cutStored.
 	idle      *arrival
 	cutStored time.Duration
-	// lastAnswer is the clock's last reading.
-	lastAnswer reading
+	// clockLogged is when the clock was last said to differ from the group's.
+	clockLogged time.Time
 
 	tip atomic.Pointer[tip]
 	// spoiled is the first file of a base whose chain is broken.
@@ -173,7 +173,7 @@ func (f *follower) resume() error {
 	}
 	f.folder, f.number, f.last, f.adrift = current.path, current.files[len(current.files)-1].number, last, last == nil
 	if last != nil {
-		f.clock.ranBefore, f.lastAnswer = ranOf(last.RanMillis), reading{wall: last.time()}
+		f.clock.ranBefore = ranOf(last.RanMillis)
 	}
 	if !sound {
 		f.noteDamage(damage(current.files[len(current.files)-1].path, "it does not end as it was written"))
@@ -293,7 +293,6 @@ func (f *follower) ask(ctx context.Context, request *pb.MirrorRequest) (pieces [
 		return nil, err
 	}
 	f.connected = true
-	f.noteClock(answered)
 	for i, wrapped := range [][]byte{response.GetMirror().GetPiece(), response.GetMirror().GetChanges()} {
 		if i > 0 && len(wrapped) == 0 {
 			break
@@ -305,18 +304,6 @@ func (f *follower) ask(ctx context.Context, request *pb.MirrorRequest) (pieces [
 		pieces = append(pieces, &arrival{piece, wrapped, f.Group(), asked, answered})
 	}
 	return pieces, nil
-}
-
-// noteClock logs a jump of the wall's time. Across a restart, only one backwards shows.
-func (f *follower) noteClock(now reading) {
-	step := now.step(f.lastAnswer)
-	if f.lastAnswer.ran == 0 {
-		step = min(now.wall.Sub(f.lastAnswer.wall), 0)
-	}
-	if step.Abs() > slack {
-		f.Log.Warn("the clock has jumped, so the times of the cuts before or after this one are wrong", "event", "clock", "from", Time(f.lastAnswer.wall), "to", Time(now.wall))
-	}
-	f.lastAnswer = now
 }
 
 func (f *follower) takePart(a *arrival, began time.Time) error {
@@ -344,6 +331,10 @@ func (f *follower) takeChanges(ctx context.Context, a *arrival, began time.Time)
 	if f.rooms.onChanges(a.answered.ran-a.asked.ran, f.behind); f.behind {
 		f.cutAt = began
 		return f.store(a, goesOn)
+	}
+	if ahead := a.ahead(); ahead != 0 && time.Since(f.clockLogged) > reportEvery {
+		f.clockLogged = time.Now()
+		f.Log.Warn("this machine's clock differs from the group's, so cuts can be restored only by their exact times", "event", "clock", "ahead", ahead.Round(time.Second))
 	}
 	leases, producers := f.ledger.leaseSum(), f.ledger.producerSum
 	if !f.ledger.take(a.Cut) { // as when a producer has been retired
@@ -411,7 +402,7 @@ func (f *follower) store(a *arrival, k kind) error {
 	if cut := a.Cut; cut != nil {
 		label.Cut, label.Keys, label.HasRevocations, f.cutStored = true, cut.Summary.GetKeys(), len(cut.Revocations) > 0, a.answered.ran
 	}
-	label.HasEndings, label.Unswept = len(a.Endings) > 0, a.Cut.GetUnswept()
+	label.HasEndings, label.Unswept, label.AheadMillis = len(a.Endings) > 0, a.Cut.GetUnswept(), a.ahead().Milliseconds()
 	next, encoded, err := newFrame(label, a.wrapped, f.Recipients)
 	if err == nil {
 		err = f.append(next, encoded, k)

@@ -149,7 +149,9 @@ func TestEveryRestoreGivesTheMomentThatItNamesOrRefuses(t *testing.T) {
 	given, refused := 0, 0
 	for _, seed := range append([]uint64{102, 208}, firstSeeds()...) { // Those two found faults.
 		story(t, seed, func(t *testing.T, s *site) {
-			s.logbook()
+			if s.logbook(); seed%2 == 1 {
+				s.tellsTime()
+			}
 			s.writes, s.Keep = 2, 16*time.Second
 			vault, image := t.TempDir(), t.TempDir()
 			var carried []*Moment
@@ -202,13 +204,17 @@ func TestEveryRestoreGivesTheMomentThatItNamesOrRefuses(t *testing.T) {
 				at := cut.Time.Add(time.Millisecond)
 				if _, err := s.read(at); err != nil {
 					refused++
-				} else if given++; must(Find(vault, at)).Stamp() != cut.Stamp() {
-					t.Fatalf("seed %d: %s gives %s, and not %s", seed, Time(at), must(Find(vault, at)).Stamp(), cut.Stamp())
+					continue
+				}
+				// If the group's clock belies that cut's time, another may truly have it.
+				found := must(Find(vault, at))
+				if given++; found.last.AheadMillis != 0 && !found.Time.Equal(at) || cut.last.AheadMillis == 0 && found.Stamp() != cut.Stamp() {
+					t.Fatalf("seed %d: %s gives %s, and not %s", seed, Time(at), found.Stamp(), cut.Stamp())
 				}
 			}
 		})
 	}
-	if t.Log(given, "were given, and", refused, "refused"); refused == 0 || given < 2*refused {
+	if t.Log(given, "were given, and", refused, "refused"); refused == 0 || given < refused {
 		t.Error("too few of one kind")
 	}
 }

@@ -73,6 +73,9 @@ func (m *Moment) Audit(r *pb.AuditRequest, identities []age.Identity) (records [
 		}
 		before = number
 	}
+	if end := kvapi.TrailIn(m.last.To, trail); len(rows) > 0 && end.GetRead() > before {
+		gap(pb.AuditKind_AUDIT_KIND_DROPPED, rows[before].earliest, cmp.Or(end.LatestMillis, m.Time.UnixMilli()))
+	}
 	if len(rows) == 0 {
 		gap(pb.AuditKind_AUDIT_KIND_DROPPED, 0, m.Time.UnixMilli())
 	} else if !recording {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/kv"
 )
 
 func TestATrailThatWasBegunAgainIsNotSplicedToTheOld(t *testing.T) {
@@ -48,4 +49,26 @@ func TestATrailThatWasBegunAgainIsNotSplicedToTheOld(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRecordsThatAgedOutWhileTheMirrorWasAwayAreAGap(t *testing.T) {
+	story(t, 1, func(t *testing.T, s *site) {
+		s.tellsTime()
+		s.writes = 0
+		s.do(&pb.Request{Op: &pb.Request_AuditSet{AuditSet: &pb.AuditSetRequest{Prefix: []byte("s/"), KeepMillis: 5000, MaxBytes: 1 << 20}}})
+		s.put("s/7", "seen")
+		s.run(time.Second)
+		since := time.Now()
+		s.put("s/7", "missed")
+		time.Sleep(10 * time.Second)
+		for range 3 {
+			vote, _, _ := s.machine.Propose(0, kv.Settings{})
+			s.machine.Apply([]kv.Batch{{Data: vote}}, 0)
+		}
+		s.run(time.Second)
+		got := must(must(Find(s.Dir, latest)).Audit(&pb.AuditRequest{Key: []byte("s/7"), SinceMillis: since.UnixMilli()}, nil))
+		if len(got) != 1 || got[0].Kind != pb.AuditKind_AUDIT_KIND_DROPPED {
+			t.Error(got)
+		}
+	})
 }

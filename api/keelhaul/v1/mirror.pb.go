@@ -611,7 +611,9 @@ type Cut struct {
 	Revocations        []byte             `protobuf:"bytes,9,opt,name=revocations,proto3" json:"revocations,omitempty"`
 	Audited            []*AuditSetRequest `protobuf:"bytes,10,rep,name=audited,proto3" json:"audited,omitempty"`
 	// The summary still counts keys that an ending has deleted.
-	Unswept       bool `protobuf:"varint,11,opt,name=unswept,proto3" json:"unswept,omitempty"`
+	Unswept bool `protobuf:"varint,11,opt,name=unswept,proto3" json:"unswept,omitempty"`
+	// The group's own time, if it knows that.
+	Time          *AuditLabel `protobuf:"bytes,12,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -723,6 +725,13 @@ func (x *Cut) GetUnswept() bool {
 	return false
 }
 
+func (x *Cut) GetTime() *AuditLabel {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
 // A Label stands before each piece in a mirror's files, and is never encrypted.
 type Label struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -734,9 +743,11 @@ type Label struct {
 	Millis     int64 `protobuf:"varint,4,opt,name=millis,proto3" json:"millis,omitempty"`
 	TookMillis int64 `protobuf:"varint,15,opt,name=took_millis,json=tookMillis,proto3" json:"took_millis,omitempty"`
 	// For how long mirrors had run in this directory by then, whatever the clock showed. It is 0 if neither was recorded.
-	RanMillis int64  `protobuf:"varint,16,opt,name=ran_millis,json=ranMillis,proto3" json:"ran_millis,omitempty"`
-	Group     uint64 `protobuf:"fixed64,5,opt,name=group,proto3" json:"group,omitempty"`
-	Cut       bool   `protobuf:"varint,6,opt,name=cut,proto3" json:"cut,omitempty"`
+	RanMillis int64 `protobuf:"varint,16,opt,name=ran_millis,json=ranMillis,proto3" json:"ran_millis,omitempty"`
+	// By how much the clock was ahead of the group's, or 0 if they agreed or the group did not say.
+	AheadMillis int64  `protobuf:"zigzag64,17,opt,name=ahead_millis,json=aheadMillis,proto3" json:"ahead_millis,omitempty"`
+	Group       uint64 `protobuf:"fixed64,5,opt,name=group,proto3" json:"group,omitempty"`
+	Cut         bool   `protobuf:"varint,6,opt,name=cut,proto3" json:"cut,omitempty"`
 	// As far as the mirror knew, the chain led back to a whole base.
 	Restorable bool `protobuf:"varint,12,opt,name=restorable,proto3" json:"restorable,omitempty"`
 	// How many keys the group had at the latest cut.
@@ -822,6 +833,13 @@ func (x *Label) GetTookMillis() int64 {
 func (x *Label) GetRanMillis() int64 {
 	if x != nil {
 		return x.RanMillis
+	}
+	return 0
+}
+
+func (x *Label) GetAheadMillis() int64 {
+	if x != nil {
+		return x.AheadMillis
 	}
 	return 0
 }
@@ -945,7 +963,7 @@ const file_keelhaul_v1_mirror_proto_rawDesc = "" +
 	"\vTrailRecord\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x03R\x06number\x120\n" +
-	"\x06record\x18\x03 \x01(\v2\x18.keelhaul.v1.AuditRecordR\x06record\"\xb5\x03\n" +
+	"\x06record\x18\x03 \x01(\v2\x18.keelhaul.v1.AuditRecordR\x06record\"\xe2\x03\n" +
 	"\x03Cut\x12.\n" +
 	"\asummary\x18\x01 \x01(\v2\x14.keelhaul.v1.SummaryR\asummary\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x12\x18\n" +
@@ -958,7 +976,8 @@ const file_keelhaul_v1_mirror_proto_rawDesc = "" +
 	"\vrevocations\x18\t \x01(\fR\vrevocations\x126\n" +
 	"\aaudited\x18\n" +
 	" \x03(\v2\x1c.keelhaul.v1.AuditSetRequestR\aaudited\x12\x18\n" +
-	"\aunswept\x18\v \x01(\bR\aunswept\"\xd7\x03\n" +
+	"\aunswept\x18\v \x01(\bR\aunswept\x12+\n" +
+	"\x04time\x18\f \x01(\v2\x17.keelhaul.v1.AuditLabelR\x04time\"\xfa\x03\n" +
 	"\x05Label\x12\x18\n" +
 	"\afollows\x18\x01 \x01(\fR\afollows\x12'\n" +
 	"\x04from\x18\x02 \x01(\v2\x13.keelhaul.v1.CursorR\x04from\x12#\n" +
@@ -967,7 +986,8 @@ const file_keelhaul_v1_mirror_proto_rawDesc = "" +
 	"\vtook_millis\x18\x0f \x01(\x03R\n" +
 	"tookMillis\x12\x1d\n" +
 	"\n" +
-	"ran_millis\x18\x10 \x01(\x03R\tranMillis\x12\x14\n" +
+	"ran_millis\x18\x10 \x01(\x03R\tranMillis\x12!\n" +
+	"\fahead_millis\x18\x11 \x01(\x12R\vaheadMillis\x12\x14\n" +
 	"\x05group\x18\x05 \x01(\x06R\x05group\x12\x10\n" +
 	"\x03cut\x18\x06 \x01(\bR\x03cut\x12\x1e\n" +
 	"\n" +
@@ -1014,6 +1034,7 @@ var file_keelhaul_v1_mirror_proto_goTypes = []any{
 	(*SavedLease)(nil),      // 12: keelhaul.v1.SavedLease
 	(*SavedProducer)(nil),   // 13: keelhaul.v1.SavedProducer
 	(*AuditSetRequest)(nil), // 14: keelhaul.v1.AuditSetRequest
+	(*AuditLabel)(nil),      // 15: keelhaul.v1.AuditLabel
 }
 var file_keelhaul_v1_mirror_proto_depIdxs = []int32{
 	2,  // 0: keelhaul.v1.MirrorRequest.from:type_name -> keelhaul.v1.Cursor
@@ -1029,13 +1050,14 @@ var file_keelhaul_v1_mirror_proto_depIdxs = []int32{
 	12, // 10: keelhaul.v1.Cut.leases:type_name -> keelhaul.v1.SavedLease
 	13, // 11: keelhaul.v1.Cut.producers:type_name -> keelhaul.v1.SavedProducer
 	14, // 12: keelhaul.v1.Cut.audited:type_name -> keelhaul.v1.AuditSetRequest
-	2,  // 13: keelhaul.v1.Label.from:type_name -> keelhaul.v1.Cursor
-	2,  // 14: keelhaul.v1.Label.to:type_name -> keelhaul.v1.Cursor
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	15, // 13: keelhaul.v1.Cut.time:type_name -> keelhaul.v1.AuditLabel
+	2,  // 14: keelhaul.v1.Label.from:type_name -> keelhaul.v1.Cursor
+	2,  // 15: keelhaul.v1.Label.to:type_name -> keelhaul.v1.Cursor
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_keelhaul_v1_mirror_proto_init() }
