@@ -25,6 +25,13 @@ func gatewayCommand() *cobra.Command {
 		if err := c.load(file); err != nil {
 			return supervisor.Refuse(err)
 		}
+		if file != "" {
+			c.Reread = func() (*gateway.Config, error) {
+				again := given
+				err := again.load(file)
+				return &again.Config, err
+			}
+		}
 		if err := supervisor.AwaitPorts(ctx, c.Listen, c.HTTP); err != nil {
 			return supervisor.Refuse(err)
 		}

@@ -121,6 +121,18 @@ func TestGatewaysAsProcesses(t *testing.T) {
 		s.says(at(170), "ready")
 	})
 
+	t.Run("it takes up edited endpoints", func(t *testing.T) {
+		s, file := site{t, program}, filepath.Join(t.TempDir(), "gw1.gateway")
+		edit := func(endpoints string) {
+			s.must(os.WriteFile(file, []byte("--listen "+at(190)+" --endpoints "+endpoints+"\n"), 0o600))
+		}
+		edit(at(50))
+		s.start("gateway", "--keys", filepath.Join(north, "keys", "gw1"), "--options", file)
+		s.says(at(190), "connection refused")
+		edit(at(50) + "," + at(0))
+		s.says(at(190), "ready")
+	})
+
 	t.Run("it heals from random bytes in its memory", func(t *testing.T) {
 		s, keys, gateway := site{t, program}, filepath.Join(north, "keys", "client"), cluster.FindGateway(at(180))
 		s.start("gateway", "--listen", at(180), "--endpoints", at(0), "--keys", filepath.Join(north, "keys", "gw1"))

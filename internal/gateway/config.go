@@ -31,6 +31,9 @@ type Config struct {
 	// Damage is nil, or why these come from a spare copy.
 	Damage error
 
+	// Reread is nil, or returns the settings as their file has them now.
+	Reread func() (*Config, error)
+
 	keys *keyring
 }
 

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,6 +41,9 @@ type gateway struct {
 	log    *slog.Logger
 	// keys is nil for plain text.
 	keys *keyring
+
+	// flagsDamage is the latest [Config.Damage].
+	flagsDamage atomic.Pointer[error]
 
 	access  *access.Controller
 	backend *remote.Backend
@@ -83,6 +87,7 @@ func Run(ctx context.Context, c *Config, progress func(needs uint64)) error {
 
 func newGateway(c *Config) *gateway {
 	g := &gateway{config: c, log: slog.Default(), keys: c.keys, registry: prometheus.NewRegistry()}
+	g.flagsDamage.Store(&c.Damage)
 	control := access.Config{
 		Limits: access.Limits{Standing: c.ConnectionMemory}, Now: func() time.Time { return g.backend.Now() },
 		Evicted: func(principal string, connections int) {
@@ -161,7 +166,7 @@ func (g *gateway) memory() worker.Memory {
 	return worker.Memory{Held: g.access.Held().Passing, Roomy: true}
 }
 
-// review reads the keys again, checks that the settings in memory are unchanged, and logs each outage.
+// review reads the flags and the keys again, checks that the settings in memory are unchanged, and logs each outage.
 func (g *gateway) review(ctx context.Context) error {
 	settings, serving := g.settings(), false
 	for {
@@ -173,6 +178,7 @@ func (g *gateway) review(ctx context.Context) error {
 		if g.unreviewed.Store(0); g.settings() != settings && ctx.Err() == nil {
 			return fmt.Errorf("%w: the configuration has changed", worker.ErrDamaged)
 		}
+		g.reviewFlags()
 		if err := g.keys.review(); err != nil {
 			return err
 		} else if damage := g.damage(); damage != nil {
@@ -188,7 +194,26 @@ func (g *gateway) review(ctx context.Context) error {
 	}
 }
 
-func (g *gateway) damage() error { return errors.Join(g.config.Damage, g.keys.damage()) }
+// reviewFlags takes up the endpoints of an edited file. Its other flags would cost every client its connection, so they await a restart.
+func (g *gateway) reviewFlags() {
+	c := g.config
+	if c.Reread == nil {
+		return
+	}
+	edited, err := c.Reread()
+	if err == nil {
+		err = edited.Damage
+	}
+	if g.flagsDamage.Store(&err); err != nil {
+		return
+	}
+	g.backend.SetEndpoints(edited.Endpoints)
+	if edited.Listen != c.Listen || edited.HTTP != c.HTTP || !slices.Equal(edited.Advertise, c.Advertise) || edited.ConnectionMemory != c.ConnectionMemory {
+		g.warn("flags", "its file of flags has changed in more than --endpoints; restart it to take that up")
+	}
+}
+
+func (g *gateway) damage() error { return errors.Join(*g.flagsDamage.Load(), g.keys.damage()) }
 
 func (g *gateway) settings() checksum.Hash {
 	c := g.config

@@ -37,5 +37,18 @@ Changes are in order, and barriers wait behind them. So they get 0.75 s and thre
 
 In the grid the slowest call takes 1.98 times the least that TCP needs: 13 KB over 159 ms, in two round trips for one. Long calls at 128 kbit/s take up to 1.6 times, with transfers both ways.
 
-**What is left.** A transfer begins again after a move. All of a gateway's watches share one reader of history, so they wait for each other's pages. The marks of over 8,192 watches are one message of 64 KiB.
+**Cost.** `keelhaul-lab measure --small --gateways 1 --gateway-cores 0 --size 10MB --runs 3 --then '--mix fleet'`, in turns with b4ced4d7, on three cores of a busy machine that everything shared.
+That is three replicas and 2,000 controllers under TLS. The later program has that day's other fixes too. Nothing was run at full size.
+
+| | before | after |
+| --- | --- | --- |
+| `grid` at 5,000 ops/s: the median, in ms | 45, 44, 44 | 47, 44, 43 |
+| its 99th percentile | 66, 62, 62 | 95, 60, 62 |
+| the gateway's processor, in µs for each call | 67, 68, 68 | 66, 71, 68 |
+| `fleet`: ms until the last controller had the slowest dispatch | 125, 126, 112 | 94, 98, 102 |
+| its bytes for each call, up and down | 206 and 175 to 193 | 209 and 179 |
+
+In the run with 95 ms the load's own generator was up to 34 ms late. A transfer of over 8 KiB after ten quiet seconds now takes a round trip for each doubling, as TCP's does.
+
+**What is left.** If a link suddenly becomes far thinner, short calls wait once behind the window that is on its way. A transfer begins again after a move. All of a gateway's watches share one reader of history, so they wait for each other's pages. The marks of over 8,192 watches are one message of 64 KiB.
 A client hears nothing of a long reply until it is whole, but for the state of a watch over HTTP.

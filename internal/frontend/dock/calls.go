@@ -25,6 +25,9 @@ const (
 	callBytes = 256
 	// A message of outcomes is cut at about this size.
 	messageBytes = 256 << 10
+	// A read is not answered while so many bytes of replies wait in the lane, for its client or for all. A link that held
+	// all the replica's room for replies would be ended.
+	maxOwnSlicedBytes, maxSlicedBytes = 32 << 20, 96 << 20
 	// smallReplyBytes is more than a status takes.
 	smallReplyBytes = 256
 )
@@ -37,8 +40,11 @@ var (
 // calls are a link's requests, and the outcomes that it has yet to send. The backend's goroutines share them.
 type calls struct {
 	link *link
-	// sliced has the calls whose replies are in the lane, and sealSent is the last seal that was sent.
-	sliced   map[uint64]ended
+	// sliced has the calls whose replies are in the lane. Those take slicedBytes, of which ownBytes has each client's.
+	sliced      map[uint64]ended
+	slicedBytes int
+	ownBytes    map[string]int
+	// sealSent is the last seal that was sent.
 	sealSent []byte
 
 	mutex    sync.Mutex
@@ -55,7 +61,7 @@ type call struct {
 	wrapped []byte
 	client  backend.Client
 	// urgent marks a renewal, or a request of the gateway's own. A short reply to it waits for no turn.
-	urgent bool
+	urgent, readOnly bool
 	// By the link's clock, a write must start before stale, and before permitted. Later words raise that.
 	echo, stale time.Duration
 	permitted   atomic.Int64
@@ -148,6 +154,7 @@ func (s *calls) start(envelope *pb.Envelope, echo uint64, permit int64) {
 		c.client.Source = netip.PrefixFrom(address, min(address.BitLen(), 64))
 	}
 	request, code := classify(envelope, owner)
+	c.readOnly = request.ReadOnly
 	if c.urgent = request.Renewal || envelope.Name == ownClient; request.Renewal { // which undoes nothing
 		permit = int64(c.stale)
 	}
@@ -251,6 +258,9 @@ func (s *calls) take(out *pb.Downward, now time.Time) {
 	s.mutex.Unlock()
 	released := 0
 	for _, e := range taken {
+		if e.long() && e.readOnly && (s.slicedBytes >= maxSlicedBytes || s.ownBytes[e.client.Name] >= maxOwnSlicedBytes) {
+			released, e.reply, e.err = released+len(e.reply), nil, errUnread
+		}
 		if e.long() || e.err == nil && !e.urgent && !s.link.lane.Passes(e.client.Name, len(e.reply), now) {
 			s.slice(e, now)
 			continue
@@ -277,10 +287,11 @@ func (e ended) barrier() (index uint64, is bool) {
 
 func (s *calls) slice(e ended, now time.Time) {
 	if s.sliced == nil {
-		s.sliced = map[uint64]ended{}
+		s.sliced, s.ownBytes = map[uint64]ended{}, map[string]int{}
 	}
 	s.forget([]uint64{e.id})
-	s.sliced[e.id] = e
+	s.sliced[e.id], s.slicedBytes = e, s.slicedBytes+len(e.reply)
+	s.ownBytes[e.client.Name] += len(e.reply)
 	s.link.lane.Send(e.id, e.client.Name, e.reply, now)
 }
 
@@ -302,7 +313,15 @@ func (s *calls) forget(ids []uint64) {
 		if e, is := s.sliced[id]; is {
 			delete(s.sliced, id)
 			s.link.call.Hold(-e.cost())
+			s.slicedBytes -= len(e.reply)
+			if s.ownBytes[e.client.Name] -= len(e.reply); s.ownBytes[e.client.Name] <= 0 {
+				delete(s.ownBytes, e.client.Name)
+			}
 		}
+	}
+	if len(s.sliced) == 0 { // so a corrupt count stops nothing for long
+		s.slicedBytes = 0
+		clear(s.ownBytes)
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 // proves nothing. Streams are kept only on one of these:
 //
 //   - So many members say that they cannot serve that the rest are no majority.
-//   - Every other gateway that clients are told of says that it cannot serve either: see witnesses.go.
+//   - Every other gateway that clients are told of says that it cannot serve either, or hears no replica: see witnesses.go.
 //   - They are told of no other, and so many members say so or have closed ports.
 //
 // The last two may be a cut. But then the clients have nowhere better to go.

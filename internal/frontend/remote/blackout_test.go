@@ -29,7 +29,7 @@ func (r *rig) seat() {
 func (r *rig) addOthers(letters string) {
 	for _, letter := range letters {
 		port, server, status := memnet.Listen(1<<16), grpc.NewServer(), health.NewServer()
-		if letter == 'n' {
+		if status.SetServingStatus(backend.InTouchService, grpc_health_v1.HealthCheckResponse_SERVING); letter == 'n' {
 			status.Shutdown()
 		} else if letter == '?' {
 			port.Close()

@@ -45,6 +45,8 @@ type carrier struct {
 	seen  seen
 	// outage is how long requests have been held back.
 	outage time.Duration
+	// silence is how long no replica has sent a byte, or ended a link that was used.
+	silence time.Duration
 	// calm is how long the current link has been good.
 	calm time.Duration
 	// evidence is for how much longer a blackout is believed in, and path the round trip of the last link in use.
@@ -64,6 +66,9 @@ func (c *carrier) handle(e event, now time.Time) {
 	if l.ended {
 		return
 	} else if e.err != nil {
+		if l.chosen {
+			c.silence = 0
+		}
 		c.drop(l, e.err, now)
 		return
 	}
@@ -100,8 +105,12 @@ var (
 )
 
 func (c *carrier) tick(now time.Time) error {
+	c.silence = min(max(c.silence, 0), time.Hour) + tick
 	for _, l := range c.links {
-		if l.tick(); !l.ended && l.hopeless() {
+		if l.tick() {
+			c.silence = 0
+		}
+		if !l.ended && l.hopeless() {
 			c.drop(l, errSilent, now)
 		}
 	}
@@ -143,7 +152,7 @@ func (c *carrier) present(seal []byte) {
 func (c *carrier) view() *View {
 	view := &View{Group: c.groupID(), Leader: -1, Moves: c.moves, Trouble: c.trouble(), Outage: c.outage, groupTime: c.groupTime, timeAt: c.timeAt}
 	view.blackout, view.grace = c.evidence > 0, movingTrips*min(c.path, longestRoundTrip)
-	view.crossing = c.crossing
+	view.crossing, view.silence = c.crossing, c.silence
 	if l := c.current; l != nil {
 		view.Replica, view.Seat, view.RoundTrip, view.judge = l.address, int(l.standing.Seat), l.roundTrip, l.wire.judge()
 		view.steady = c.steady()

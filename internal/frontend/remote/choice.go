@@ -56,6 +56,8 @@ type chooser struct {
 	// slow is how long its replica's batches have taken over slowWait.
 	slow  time.Duration
 	moves uint64
+	// warming is set unless the last look around was for a warm link, and has found none.
+	warming bool
 }
 
 // A failure is an endpoint's latest. It is tried again after pause.
@@ -213,7 +215,7 @@ func (c *carrier) move(to *link) {
 		c.moves++
 	}
 	c.current, to.chosen, c.unwell, c.scoutIn = to, true, 0, scoutInterval/2+rand.N(scoutInterval)
-	c.calm, c.slow = 0, 0
+	c.calm, c.slow, c.warming = 0, 0, true
 	c.marks.startOver()
 	to.lane.Probe()
 	delete(c.failures, to.address)
@@ -264,11 +266,14 @@ func (c *carrier) scout(now time.Time) {
 	wantsWarm := c.current.quickest >= farTrip
 	for _, l := range c.candidates() {
 		if wantsWarm && l.grade() == good {
-			wantsWarm = false
+			wantsWarm, c.warming = false, true
 			l.keepWarm(now)
 		} else if l.standing != nil && now.Sub(l.greeted).Abs() > 2*hearing {
 			l.end()
 		}
+	}
+	if wantsWarm && c.warming && len(c.candidates()) == 0 {
+		c.scoutIn, c.warming = 0, false
 	}
 	if c.scoutIn = min(c.scoutIn, 2*scoutInterval) - tick; c.scoutIn > 0 && c.slow != slowFor {
 		return

@@ -76,7 +76,8 @@ type link struct {
 	// is not held against the replica. Its word that it has heard may be held up, so deaf is never more than it has said.
 	silent, deaf time.Duration
 	quiet        time.Duration
-	received     uint64
+	// received is the wire's count at the last tick.
+	received uint64
 	// luck breaks ties, so that gateways which move at once do not all choose alike.
 	luck float64
 
@@ -149,14 +150,17 @@ func (l *link) measure(held time.Duration, now time.Time) {
 	l.roundTrip += max((sample-l.roundTrip)/2, (sample-l.roundTrip)/8)
 }
 
-func (l *link) tick() {
+// tick reports whether any bytes have come.
+func (l *link) tick() (stirred bool) {
 	l.silent, l.deaf = max(l.silent, 0)+tick, max(l.deaf, 0)+tick
-	if received := l.wire.received(); received != l.received && l.standing != nil { // part of a long message
-		l.received, l.silent = received, 0
+	received := l.wire.received()
+	if stirred, l.received = received != l.received, received; stirred && l.standing != nil { // part of a long message
+		l.silent = 0
 	}
 	if l.deaf = min(l.deaf, l.quiet); l.heard == l.spoke {
 		l.deaf = 0
 	}
+	return stirred
 }
 
 func (l *link) send(m *pb.Upward, now time.Time) {

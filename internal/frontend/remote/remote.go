@@ -73,6 +73,8 @@ type Backend struct {
 	seals   chan []byte
 
 	witnesses witnesses
+	// endpoints replace the configuration's.
+	endpoints atomic.Pointer[[]string]
 
 	view   atomic.Pointer[View]
 	sealed atomic.Pointer[pb.SealedIndex]
@@ -98,7 +100,7 @@ type View struct {
 	Outage  time.Duration
 
 	steady, blackout, crossing bool
-	grace                      time.Duration
+	grace, silence             time.Duration
 	// The group's time was groupTime at timeAt.
 	groupTime, timeAt time.Time
 	judge             pb.GatewaysClient
@@ -113,6 +115,7 @@ func New(config Config, registry prometheus.Registerer) *Backend {
 	}
 	b := &Backend{config: config, wake: access.NewBell(), events: make(chan event, 64), seals: make(chan []byte, 64), joined: make(chan struct{})}
 	b.Batcher = batcher.New(b, registry)
+	b.SetEndpoints(config.Endpoints)
 	b.followers.Store(new([]func([]byte)))
 	b.view.Store(&View{Leader: -1, Trouble: errStarting})
 	with := promauto.With(registry)
@@ -144,6 +147,7 @@ func (b *Backend) Run(ctx context.Context, alive func()) error {
 		case seal := <-b.seals:
 			c.present(seal)
 		case <-ticker.C:
+			c.endpoints = *b.endpoints.Load()
 			if err := c.tick(time.Now()); err != nil {
 				return err
 			}
@@ -196,6 +200,9 @@ func (h host) tell(changes [][]byte, sealed *pb.SealedIndex) {
 		}
 	}
 }
+
+// SetEndpoints replaces those of the configuration, for the links that are opened later. Nobody may change them.
+func (b *Backend) SetEndpoints(endpoints []string) { b.endpoints.Store(&endpoints) }
 
 // View returns the latest view.
 func (b *Backend) View() *View { return b.view.Load() }
@@ -288,6 +295,9 @@ func (b *Backend) Steady() bool { return b.View().steady }
 
 // Crossing implements [backend.Distant].
 func (b *Backend) Crossing() bool { return b.View().crossing }
+
+// Silence implements [backend.Listening].
+func (b *Backend) Silence() time.Duration { return b.View().silence }
 
 // Blackout implements [backend.Remote].
 func (b *Backend) Blackout() bool { return b.View().blackout }

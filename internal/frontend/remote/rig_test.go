@@ -53,6 +53,7 @@ type replica struct {
 	address string
 	port    *memnet.Listener
 	dock    *dock.Dock
+	access  *access.Controller
 
 	// up and down hold what is on its way, and queue the requests that have arrived.
 	up, down, queue valve
@@ -112,6 +113,7 @@ func (r *rig) addToSite(succession uint32, unfilled func() bool) *replica {
 	broker := watch.NewBroker(p)
 	p.dock = dock.New(dock.Config{Wait: func() time.Duration { return time.Duration(p.wait.Load()) }, Backend: p, Native: nativeapi.New(p, broker), Weary: p.weary.Load, Succession: succession, Unfilled: unfilled, Now: func() time.Time { return time.Now().Add(time.Hour) }})
 	server, controller := rpc.New(rpc.Config{}, p.dock), access.New(access.Config{})
+	p.access = controller
 	r.running.Go(func() {
 		server.Run(r.ctx)
 		p.port.Close()

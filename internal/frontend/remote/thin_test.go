@@ -9,6 +9,7 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/lane"
 )
@@ -194,6 +195,22 @@ func TestALongReplyToTheGatewayItselfCrossesOnce(t *testing.T) {
 			if time.Since(began) > 2*(path{16_000, r.roundTrip}).directly(100_000) {
 				t.Fatal("it has not come")
 			}
+		}
+	})
+}
+
+func TestOneClientsRepliesLeaveRoomForAnothers(t *testing.T) {
+	slow.Test(t)
+	story(t, 1, func(r *rig) {
+		g, greedy := r.gatewayOver(125_000), &client{name: "greedy"}
+		r.must(errors.Join(do(r.Backend, put("large", strings.Repeat("v", 1500_000))).err, do(r.Backend, put("k", strings.Repeat("v", 100_000))).err))
+		for range 120 {
+			start(g, get("large"), greedy)
+			time.Sleep(10 * ms)
+		}
+		time.Sleep(5 * time.Second)
+		if r.must(do(g, get("k")).err); r.replicas[0].access.Held().Passing > 64<<20 || g.View().Moves > 0 {
+			t.Errorf("the replica holds %d bytes, and the gateway has moved %d times", r.replicas[0].access.Held().Passing, g.View().Moves)
 		}
 	})
 }

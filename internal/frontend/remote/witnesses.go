@@ -8,6 +8,8 @@ import (
 
 	"google.golang.org/grpc"
 	health "google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 )
 
 // The other gateways are asked once an outage has lasted for askAfter, and again after each askInterval.
@@ -23,7 +25,7 @@ type witnesses struct {
 	answers []atomic.Int32
 }
 
-// areOut reports whether there are some, and each says that it cannot serve. One that is silent may be serving beyond a cut.
+// areOut reports whether there are some, and each says that it cannot serve, or hears no replica. One that is silent may be serving beyond a cut.
 func (w *witnesses) areOut() bool {
 	for i := range w.answers {
 		if w.answers[i].Load() != int32(health.HealthCheckResponse_NOT_SERVING) {
@@ -59,7 +61,7 @@ func (b *Backend) question(ctx context.Context, url string, answer *atomic.Int32
 	defer conn.Close()
 	for ctx.Err() == nil {
 		asking, cancel := context.WithTimeout(ctx, 2*longestRoundTrip)
-		response, _ := health.NewHealthClient(conn).Check(asking, new(health.HealthCheckRequest)) // without one the status is UNKNOWN
+		response, _ := health.NewHealthClient(conn).Check(asking, &health.HealthCheckRequest{Service: backend.InTouchService}) // without one the status is UNKNOWN
 		cancel()
 		answer.Store(int32(response.GetStatus()))
 		select {

@@ -15,10 +15,14 @@ const feedGrace = 25 * time.Millisecond
 // steadyPolls spares a gateway's link, which may be thin: only one silent poll in so many runs a barrier.
 const steadyPolls = 5
 
+// A gateway with farGrace is far from its group, and runs up to maxOverlapping barriers at once.
+const farGrace, maxOverlapping = 3 * pollInterval, 8
+
 // poll runs a barrier when the feed is silent, since silence may mean either no changes or a
 // replica under repair. It also runs a barrier before progress is reported, so that the report is
 // not stale, and when the feed shows a new epoch.
 func (b *Broker) poll() {
+	began, overlapping := time.Now(), make(chan struct{}, maxOverlapping)
 	for polls := uint(0); ; polls++ {
 		var newEpoch bool
 		select {
@@ -36,19 +40,42 @@ func (b *Broker) poll() {
 		if !b.listening.Load() || !silent && !newEpoch && len(due) == 0 || b.backend.Ready() != nil {
 			continue
 		}
-		// If it fails, the next poll tries again. It is urgent, since clients that heard no beat would all connect again.
-		_ = b.barrier(b.life, backend.Urgent{Backend: b.backend}, b.mutex.Lock, func(*standing) {
-			now := time.Now()
-			for _, s := range due {
-				if s.beats {
-					s.reportFrom(now.Add(beatInterval))
-				} else {
-					s.reportFrom(now.Add(progressInterval))
-				}
-				s.reportDue = true
-				s.signal()
-			}
+		if b.remote == nil || b.remote.Grace() < farGrace {
+			b.report(due, func() { schedule(due, time.Now()) })
+			continue
+		}
+		// A far gateway's barrier takes longer than a beat, so the next must not wait for it. All streams share each, since the link may be thin.
+		b.mutex.Lock()
+		schedule(due, time.Now().Add(-time.Since(began)%beatInterval))
+		b.mutex.Unlock()
+		overlapping <- struct{}{}
+		b.running.Go(func() {
+			b.report(due, func() {})
+			<-overlapping
 		})
+	}
+}
+
+// report runs a barrier, and then passed under the mutex. If it fails, a later poll tries again.
+// It is urgent, since clients that heard no beat would all connect again.
+func (b *Broker) report(due []*Stream, passed func()) {
+	_ = b.barrier(b.life, backend.Urgent{Backend: b.backend}, b.mutex.Lock, func(*standing) {
+		passed()
+		for _, s := range due {
+			s.reportDue = true
+			s.signal()
+		}
+	})
+}
+
+// schedule counts the time until the streams' next reports from a moment. It needs the mutex.
+func schedule(streams []*Stream, from time.Time) {
+	for _, s := range streams {
+		if s.beats {
+			s.reportFrom(from.Add(beatInterval))
+		} else {
+			s.reportFrom(from.Add(progressInterval))
+		}
 	}
 }
 

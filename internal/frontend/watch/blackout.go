@@ -17,6 +17,8 @@ const (
 	retryPolls = uint32(3 * time.Second / pollInterval)
 	// retriesAtOnce spreads out all that a blackout has held.
 	retriesAtOnce = 1000
+	// A gateway that has heard no replica for cutOffAfter is not moving to one, so its distance excuses nothing.
+	cutOffAfter = 1700 * time.Millisecond
 )
 
 // blackout is the part of a gateway's broker that waits one out.
@@ -40,7 +42,13 @@ type retry struct {
 
 func (b *Broker) waitOutBlackouts(remote backend.Remote) {
 	strict := &b.blackout.strict
-	strict.ready, strict.life, strict.grace = b.backend.Ready, b.life, remote.Grace
+	strict.ready, strict.life = b.backend.Ready, b.life
+	strict.grace = func() time.Duration {
+		if backend.Silence(b.backend) >= cutOffAfter {
+			return -outageAfter
+		}
+		return remote.Grace()
+	}
 	strict.end()
 	b.outage.ready = func() error {
 		if remote.Blackout() {

@@ -35,7 +35,7 @@ func (o *outage) poll() {
 	defer o.mutex.Unlock()
 	if o.unready += pollInterval; o.ready() == nil {
 		o.end()
-	} else if o.unready >= outageAfter && (o.grace == nil || o.unready >= outageAfter+o.grace()) {
+	} else if o.grace == nil && o.unready >= outageAfter || o.grace != nil && o.unready >= outageAfter+o.grace() {
 		o.begin()
 	}
 }
