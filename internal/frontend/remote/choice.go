@@ -163,6 +163,10 @@ func (c *carrier) choose(now time.Time) {
 
 // prefers compares a good link with the current one, which is good too.
 func (c *carrier) prefers(other *link) bool {
+	// The first calls on a far link take two round trips, so a warm one is taken before the other is given up. That keeps its writes.
+	if c.current.quickest >= farTrip && c.current.silent > c.current.patience()*3/4 && other.silent < c.current.silent && !c.crossing {
+		return true
+	}
 	if c.slow >= slowFor && c.current.slowerThan(other) {
 		return true
 	}
