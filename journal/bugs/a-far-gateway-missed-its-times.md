@@ -8,7 +8,7 @@ And in a blackout, a near gateway that advertised the far one ended its stock st
 **Cause.** Each time was counted from the end of something that takes round trips: the link's patience, the last look around, the last barrier, and the witness's own verdict.
 
 **Fix.** A gateway counts how long no replica has sent it a byte, which distance does not change. After 0.5 s it tells other gateways that it is out of touch, under a name of its own in gRPC's health service.
-After 1.7 s it ends the streams that rely on no evidence of a blackout. It opens a warm link as soon as it has none. A far gateway starts a barrier for heartbeats every 0.4 s, whether or not the last has ended.
+After 1.7 s it ends the streams that rely on no evidence of a blackout. It opens a warm link as soon as it has none, and takes that after three quarters of its patience: with the warm link alone, a paused replica still stalled writes for 3.3 s. A far gateway starts a barrier for heartbeats every 0.4 s, whether or not the last has ended.
 
 **Test.** `TestAFarGatewayReplacesItsWarmLinkAtOnce`, `TestAFarGatewayThatIsCutOffSaysSoInTime` and `TestAFarGatewaysHeartbeatsComeOnTime`.
 

@@ -42,6 +42,7 @@ func TestAGatewayInACabinet(t *testing.T) {
 
 	t.Run("a client needs both its rights and the gateway's", c.bothRights)
 	t.Run("leases, trails and top name the client", c.names)
+	t.Run("a client with all rights is told no untruth", c.allRights)
 	t.Run("its clients are listed", c.listed)
 	t.Run("another name is sent away", c.otherName)
 	t.Run("a thief of its key gets no more", c.thief)
@@ -72,6 +73,21 @@ func (c *cabinet) bothRights(t *testing.T) {
 	}
 	refused(t, denied, map[string]error{"revoke": errorOf(etcd.Revoke(ctx, lease))})
 	must(c.direct.etcd.Revoke(ctx, lease))
+}
+
+func (c *cabinet) allRights(t *testing.T) {
+	c.issue("rtu-12-boss", "--all")
+	ctx, boss := c.ctx, c.inside.identity("rtu-12-boss").etcd
+	own, another := must(boss.Grant(ctx, 600)).ID, must(c.near.etcd.Grant(ctx, 600)).ID
+	refused(t, denied, map[string]error{
+		"its time": errorOf(boss.TimeToLive(ctx, another)), "revoke": errorOf(boss.Revoke(ctx, another)), "list": errorOf(boss.Leases(ctx)),
+		"put": errorOf(boss.Put(ctx, "sub/12/online", "", clientv3.WithLease(another))),
+		"txn": errorOf(boss.Txn(ctx).Then(clientv3.OpPut("sub/12/online", "", clientv3.WithLease(another))).Commit()),
+	})
+	must(boss.KeepAliveOnce(ctx, own))
+	must(boss.Revoke(ctx, own))
+	must(c.near.etcd.Revoke(ctx, another))
+	refused(t, notFound, map[string]error{"its own that has ended": errorOf(boss.KeepAliveOnce(ctx, own)), "another's that has ended": errorOf(boss.Revoke(ctx, another))})
 }
 
 func (c *cabinet) names(t *testing.T) {
@@ -197,7 +213,8 @@ func (c *cabinet) thief(t *testing.T) {
 		"a write of its own":          errorOf(itself(put("sub/12/x"))),
 		"a forged list":               errorOf(itself(&v1.Request{Op: &v1.Request_Revocations{Revocations: &v1.RevocationsRequest{Replacement: []byte("none")}}})),
 	})
-	refused(t, notFound, map[string]error{"another's lease": as("rtu-12-a", revoke)})
+	refused(t, notFound, map[string]error{"another's lease": errorOf(l.ask("rtu-12-a", kvapi.OwnerOf("rtu-12-a"), v1.WrapRequest(revoke)))})
+	refused(t, denied, map[string]error{"another's lease, with a claim of all rights": as("rtu-12-a", revoke)})
 	refused(t, "damaged", map[string]error{
 		"another's owner": errorOf(l.ask("rtu-12-a", kvapi.OwnerOf("client"), v1.WrapRequest(revoke))),
 		"no owner":        errorOf(l.ask("rtu-12-a", 0, v1.WrapRequest(revoke))),

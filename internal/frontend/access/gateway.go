@@ -66,6 +66,10 @@ func (c *Caller) relayWithin(b *badge, to backend.Backend, request backend.Reque
 	opener := openers.Get().(*kvapi.Opener)
 	defer openers.Put(opener)
 	opened, code := b.open(opener, wrapped, request.Privileged)
+	lowered := request.Owner.Limited() == 0 // see hidden.go
+	if lowered && listsOthers(opened, request.Client.Name) {
+		code = pb.Error_ERROR_DENIED
+	}
 	if code != pb.Error_ERROR_NONE {
 		done(rejection(code, request), nil)
 		return
@@ -79,6 +83,11 @@ func (c *Caller) relayWithin(b *badge, to backend.Backend, request backend.Reque
 	}
 	if b.Censors(opened) {
 		done = b.censoring(request.Wrapped, done)
+	}
+	if lowered {
+		if leases := leasesOf(opened); leases != nil {
+			done = denyingHidden(to, request, leases, done)
+		}
 	}
 	c.send(to, request, done)
 }
