@@ -11,6 +11,7 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/kv"
 )
 
@@ -137,9 +138,10 @@ func TestASlowClockGivesNoLaterWritesForATimeInAGap(t *testing.T) {
 
 func TestATimeThatNoCutStandsForIsRefused(t *testing.T) {
 	story(t, 1, func(t *testing.T, s *site) {
-		s.writes, s.Keep = 1, 10*time.Second
+		s.writes, s.Keep = 20, 10*time.Second
 		s.run(2 * time.Second)
 		last := must(s.read(latest))
+		s.refuses(last.Add(3*time.Second), Time(last))
 		s.put("k", "unseen")
 		time.Sleep(5 * time.Second)
 		s.run(time.Second)
@@ -195,5 +197,19 @@ func TestACutThatArrivesLateIsNotTakenForFresh(t *testing.T) {
 			t.Error(before, err)
 		}
 		s.refuses(at, "no cut of")
+	})
+}
+
+func TestKnownBugTheLastCutOfAnIdleGroupStandsForWritesThatItLacks(t *testing.T) {
+	story(t, 1, func(t *testing.T, s *site) {
+		s.writes = 0
+		s.run(3 * time.Second)
+		s.put("k", "unseen")
+		time.Sleep(5 * time.Second)
+		var wrong error
+		if moment, err := Find(s.Dir, time.Now()); err == nil && moment.Index < s.machine.Index() {
+			wrong = fmt.Errorf("the cut of %s lacks a write of 5 s before the time that was asked for", Time(moment.Time))
+		}
+		knownbug.Shows(t, wrong)
 	})
 }

@@ -155,14 +155,18 @@ func (p place) covers(at time.Time) bool {
 	if p.cut == nil || p.cut.Time.Equal(at) || p.damage != nil || p.cut.last.AheadMillis != 0 {
 		return p.cut != nil && p.cut.Time.Equal(at)
 	}
-	if p.next == nil || p.cut.last.RanMillis == 0 || p.idle() {
+	if p.cut.last.RanMillis == 0 || p.idle() {
 		return at.Sub(p.cut.Asked) <= idleSlack
 	}
 	return at.Sub(p.cut.Asked) <= slack
 }
 
 // idle reports whether the next cut shows that nothing changed, and that the clock did not jump far.
+// Without one it is enough that the cut itself changed nothing, since only then does a mirror leave the next ones out.
 func (p place) idle() bool {
+	if p.next == nil {
+		return p.cut.last.idle()
+	}
 	pause := p.next.time().Sub(p.cut.Time)
 	return stampOf(p.next.To) == stampOf(p.cut.last.To) && pause >= 0 && pause <= idleSlack
 }

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// cutEvery is the time between two cuts. One that changes nothing is stored only after idleEvery, or as the last before a change.
+	// cutEvery is the time between two cuts. Of those that change nothing, the first and the last are stored, and one in idleEvery.
 	cutEvery, idleEvery = 500 * time.Millisecond, 10 * time.Second
 	// While cuts can be restored, a base rests for so many times as long as each of its parts has taken, or until the next cut.
 	baseRest = 2
@@ -349,7 +349,7 @@ func (f *follower) takeChanges(ctx context.Context, a *arrival, began time.Time)
 		}
 	}
 	same := sameCursor(a.From, a.To) && !a.Cut.Whole && leases == a.Cut.LeaseSum && producers == a.Cut.ProducerSum && len(a.Cut.Revocations) == 0
-	if same && f.next == goesOn && f.last.Cut && a.answered.ran-f.cutStored < idleEvery {
+	if same && f.next == goesOn && f.last.idle() && a.answered.ran-f.cutStored < idleEvery {
 		f.idle = a
 	} else {
 		if same {

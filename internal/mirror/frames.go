@@ -50,6 +50,9 @@ type frame struct {
 
 func (f *frame) time() time.Time { return time.UnixMilli(f.Millis).UTC() }
 
+// idle reports whether it is a cut in which no key had changed.
+func (f *frame) idle() bool { return f.Cut && sameCursor(f.From, f.To) }
+
 // asked is when its piece was asked for.
 func (f *frame) asked() time.Time { return time.UnixMilli(f.Millis - max(f.TookMillis, 0)).UTC() }
 

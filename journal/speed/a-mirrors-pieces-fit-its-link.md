@@ -26,4 +26,6 @@ Three replicas, the load, the mirror and a relay that stood for a link of 100 Mb
 | a first base of 100 MB at 150 ms | not in 60 s | 21 s, with 54% of the link in use |
 | a first base of 1.5 MB at 400 kbit/s, with no load | not in 90 s | 31 s |
 
+At 2 GB and 400 ms those cores served 45,000 ops/s. The lag was about 1.1 s, and once 2.1 s, which was logged. Offered 250,000 ops/s at 10 ms, they served 61,000, and the lag stayed under 0.7 s.
+
 **Wrong guesses.** A later base first began with the size of part at which the first had ended, which cost a lag of over 2 s in the test. Each base now begins small.
