@@ -198,7 +198,7 @@ func (f *follower) resume() error {
 	// The last frames may have new recipients while the base does not.
 	since, opening, recipients := current.files[latest.closes:], current.files[latest.opens].label(), hashOf(f.Recipients)
 	if !slices.ContainsFunc(since, func(one file) bool { return one.kind == opensBase || one.label().GetRecipients() != recipients }) &&
-		f.restorable && opening != nil && opening.Recipients == recipients {
+		f.restorable && opening != nil {
 		f.next, f.base, f.baseBegan = goesOn, current.files[latest.opens].number, ranOf(opening.RanMillis)
 		f.baseBytes, f.cutBytes = sizeOf(current.files[latest.opens:latest.closes]), sizeOf(since)
 	}
