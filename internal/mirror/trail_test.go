@@ -7,10 +7,12 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/kv"
 )
 
 func TestATrailThatWasBegunAgainIsNotSplicedToTheOld(t *testing.T) {
+	slow.Test(t)
 	// A trail has room for ten records. So the longer ones drop fewer than the old one had, just as many, or more.
 	for late := 1; late < 17; late++ {
 		story(t, 1, func(t *testing.T, s *site) {
