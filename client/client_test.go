@@ -267,6 +267,8 @@ func TestRouter(t *testing.T) {
 		{List(Range("s/", "s1")), nil},
 		{Txn(Get("s/1"), Get("n/lent/1")), nil},
 		{List(Prefix("n/")), ErrSpansGroups},
+		{Put("n/1", nil).Fenced(Missing("s/1")), ErrSpansGroups},
+		{Put("n/1", nil).Fenced(Fence("n/a", 5)), ErrSpansGroups}, // whose queue has n/lent/
 		{DeleteAll(Range("n/lent/", "n/m")), ErrSpansGroups},
 		{If(Exists("n/1")).Else(Txn(Put("s/1", nil))), ErrSpansGroups},
 		{List(Range("s/", "")), ErrNoRoute},

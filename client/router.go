@@ -101,18 +101,27 @@ type route struct {
 }
 
 func (r *route) addOp(op *Op) {
+	if op.fence != nil {
+		r.addCondition(*op.fence)
+	}
 	switch op.kind {
 	case opRead, opPut, opDelete, opAdd:
 		r.addSpan(op.span)
 	case opTxn:
 		for _, condition := range op.txn.conditions {
-			r.addSpan(condition.span)
+			r.addCondition(condition)
 		}
 		for _, branch := range [...][]Op{op.txn.then, op.txn.otherwise} {
 			for i := range branch {
 				r.addOp(&branch[i])
 			}
 		}
+	}
+}
+
+func (r *route) addCondition(condition Condition) {
+	if r.addSpan(condition.span); condition.also != nil {
+		r.addSpan(condition.also.first.span)
 	}
 }
 

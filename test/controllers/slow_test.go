@@ -97,3 +97,15 @@ func (s *scene) slowSpell(c *driver, slow func(packet) bool) int {
 	}
 	return int(home.Load())
 }
+
+// A new connection would need more time than a renewal has.
+func TestALeaseOutlastsAPathThatSlowsDown(t *testing.T) {
+	playWithTLS(t, func(s *scene, c *driver) {
+		c.want("lease 10", "ok")
+		s.network.delay(800*time.Millisecond, func(packet) bool { return true })
+		time.Sleep(20 * time.Second)
+		if c.number(c.ask("remaining")) == 0 {
+			s.Error("the lease is lost")
+		}
+	})
+}

@@ -114,6 +114,7 @@ static void fail_attempt(struct call *call, enum failure failure, const char *ca
     char words[KH_ERROR_SIZE];
     snprintf(words, sizeof words, "%s: %s", call->client->urls[call->attempt.endpoint], cause);
     end_attempt(call);
+    call->overdue = false;
     khi_fail_at(call, call->attempt.endpoint, failure, words);
     bool writes = call->kind == NUMBERED_WRITE || call->kind == PLAIN_WRITE;
     if ((failure == LOST || failure == SILENT) && call->attempt.sent && writes)
@@ -333,6 +334,8 @@ static void take_reply(struct call *call) {
         fail_attempt(call, LOST, message);
         return;
     }
+    if (call->overdue) /* It has answered after all, and its connection is open. */
+        client->home = call->attempt.endpoint;
     bool telling = asked_wait(call) == 0 && call->attempt.length / SLOWEST_LINK < PATIENCE_MS;
     khi_answered(call, telling ? call->attempt.answered - call->attempt.asked : -1);
     khi_observe(client, khi_stamp(reply), header(&call->attempt, "Keelhaul-Seal"));
@@ -380,7 +383,7 @@ static int64_t time_to_look_up(const struct attempt *attempt) {
 
 static bool silent_too_long(const struct call *call, int64_t now) {
     const struct attempt *attempt = &call->attempt;
-    if (call->kind == PLAIN_WRITE && attempt->sent)
+    if ((call->kind == PLAIN_WRITE || call->overdue) && attempt->sent)
         return false; /* It cannot go elsewhere, so it may as well wait. */
     if (attempt->paused)
         return false;
@@ -397,11 +400,15 @@ static bool silent_too_long(const struct call *call, int64_t now) {
 }
 
 /* The watches that have heard nothing from that replica meanwhile should not wait for their next heartbeat. */
-static void meet_silence(struct call *call) {
+static void meet_silence(struct call *call, int64_t now) {
     size_t endpoint = call->attempt.endpoint;
     int64_t since = call->attempt.began;
-    khi_drop_unsent(call);
-    fail_attempt(call, SILENT, "timed out");
+    if ((call->overdue = call->stays && call->attempt.sent && now < call->deadline)) {
+        khi_move_on(call, endpoint, SILENT);
+    } else {
+        khi_drop_unsent(call);
+        fail_attempt(call, SILENT, "timed out");
+    }
     for (struct call *other = call->client->calls; call->kind != STREAM && other; other = other->next) {
         const struct attempt *attempt = &other->attempt;
         if (attempt->transfer && attempt->current && !attempt->paused && attempt->endpoint == endpoint &&
@@ -444,8 +451,10 @@ void khi_drive_calls(kh_client *client, int wait_ms) {
     for (struct call *call = client->calls; call; call = call->next) {
         if (call->attempt.transfer)
             khi_note_departures(call, now);
+        if (call->attempt.transfer && silent_too_long(call, now))
+            khi_note_arrivals(call, now);
         if (call->attempt.transfer && (now >= call->deadline || silent_too_long(call, now)))
-            meet_silence(call);
+            meet_silence(call, now);
         if (call->state == RUNNING && has_had_its_last_try(call, now))
             khi_give_up(call, call->shut_out.refusal, call->shut_out.message);
         else if (call->state == RUNNING && now >= call->deadline)

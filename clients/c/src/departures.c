@@ -1,4 +1,5 @@
-/* A request that is still leaving over a thin link is no sign of a silent replica. */
+/* A request that is still leaving over a thin link, or a reply that is still arriving, is no silence. */
+#include <linux/tcp.h>
 #include <netinet/in.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
@@ -44,6 +45,15 @@ void khi_note_departures(struct call *call, int64_t now) {
     curl_easy_getinfo(attempt->transfer, CURLINFO_SIZE_UPLOAD_T, &written);
     attempt->unacknowledged = held;
     attempt->departed = held == 0 && written >= attempt->length;
+}
+
+void khi_note_arrivals(struct call *call, int64_t now) {
+    struct tcp_info info = {0};
+    socklen_t size = sizeof info;
+    int socket = call->attempt.sent ? socket_of(call) : -1;
+    if (socket >= 0 && getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
+        size > offsetof(struct tcp_info, tcpi_last_data_recv))
+        call->attempt.heard = khi_max(call->attempt.heard, now - info.tcpi_last_data_recv);
 }
 
 void khi_drop_unsent(const struct call *call) {

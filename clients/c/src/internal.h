@@ -81,6 +81,8 @@ struct call {
     enum kind kind;
     bool in_doubt; /* a copy of a write may apply */
     bool connects_anew;
+    /* A call that stays is only marked overdue where another would move on. Its owner then starts a second. */
+    bool stays, overdue;
     size_t failures, silences;
     enum failure failure;    /* the latest */
     bool *refusers;          /* by endpoint, or NULL */
@@ -242,6 +244,8 @@ void khi_part_from_parent(kh_client *client);
 
 /* Counts bytes that have left since it was last called as a sign of the replica. */
 void khi_note_departures(struct call *call, int64_t now);
+/* Likewise for bytes that have arrived, which TLS shows only once a record is whole. */
+void khi_note_arrivals(struct call *call, int64_t now);
 /* Once closed, the attempt's socket would go on sending, and take the link from the next attempt. */
 void khi_drop_unsent(const struct call *call);
 

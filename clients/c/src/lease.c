@@ -7,6 +7,8 @@ enum { LOCK_POLL_MS = 500 };
 
 struct kh_lease {
     struct task task; /* Its call is a renewal. */
+    /* It goes round the replicas while that one waits, as a path that has slowed down may leave no time to connect. */
+    struct call second;
     int64_t id, ttl;
     int64_t renewed; /* when the last renewal that was confirmed set out */
     bool lost;
@@ -41,20 +43,33 @@ void kh_on_lost(kh_lease *lease, void (*on_lost)(void *), void *arg) {
     lease->arg = arg;
 }
 
+static void stop_renewing(kh_lease *lease) {
+    khi_clear(&lease->task.call);
+    khi_clear(&lease->second);
+}
+
+static void start_renewal(kh_lease *lease, struct call *call) {
+    cJSON *request = khi_with_fence(khi_with_lease(cJSON_CreateObject(), lease), lease);
+    khi_start(call, lease->task.client, "lease/renew", request, HARMLESS, kh_remaining_ms(lease));
+}
+
 static void renew(struct task *task) {
     kh_lease *lease = (kh_lease *)task;
-    struct call *call = &task->call;
+    struct call *first = &task->call, *second = &lease->second;
     if (lease->holder != getpid())
-        khi_clear(call);
-    if (call->state == ENDED) {
-        lease->lost = call->outcome.status != KH_OK || kh_remaining_ms(lease) == 0;
-        lease->renewed = call->attempt.began;
-        khi_clear(call);
+        stop_renewing(lease);
+    const struct call *ended = first->state == ENDED ? first : second->state == ENDED ? second : NULL;
+    if (ended) {
+        lease->lost = ended->outcome.status != KH_OK || kh_remaining_ms(lease) == 0;
+        lease->renewed = ended->attempt.began;
+        stop_renewing(lease);
     }
-    if (call->state == IDLE && kh_remaining_ms(lease) > 0 && khi_now() >= lease->renewed + lease->ttl / 3) {
-        cJSON *request = khi_with_fence(khi_with_lease(cJSON_CreateObject(), lease), lease);
-        khi_start(call, task->client, "lease/renew", request, HARMLESS, kh_remaining_ms(lease));
+    if (first->state == IDLE && kh_remaining_ms(lease) > 0 && khi_now() >= lease->renewed + lease->ttl / 3) {
+        start_renewal(lease, first);
+        first->stays = true;
     }
+    if (first->overdue && second->state == IDLE)
+        start_renewal(lease, second);
 }
 
 static void report_loss(struct task *task) {
@@ -66,7 +81,11 @@ static void report_loss(struct task *task) {
     }
 }
 
-static void clear(struct task *task) { cJSON_Delete(((kh_lease *)task)->fence); }
+static void clear(struct task *task) {
+    kh_lease *lease = (kh_lease *)task;
+    khi_clear(&lease->second);
+    cJSON_Delete(lease->fence);
+}
 
 kh_status kh_lease_keep(kh_client *client, int ttl_seconds, kh_lease **granted) {
     struct call call;
@@ -117,7 +136,7 @@ static kh_status contend(kh_lease *lease, const cJSON *claim, int64_t wait_ms) {
         lease->fence = khi_with_text(fence, "token", khi_text(call.reply, "token"));
         /* A renewal without the fence does not show that the lock's key is still there. */
         lease->renewed = khi_min(lease->renewed, call.attempt.began);
-        khi_clear(&lease->task.call);
+        stop_renewing(lease);
     }
     khi_clear(&call);
     if (status == KH_OK && kh_remaining_ms(lease) == 0)

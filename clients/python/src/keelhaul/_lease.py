@@ -8,7 +8,7 @@ from typing import TypeVar
 
 from ._background import Inheritable, call_back, event_like, now, start, wait
 from ._errors import Error, Refused, Unavailable
-from ._transport import Transport
+from ._transport import LateAnswer, Transport
 from ._values import Json, bytes_field, bytes_of
 
 # Replicas start their timers after a renewal was sent. This allows for their clocks running 5% fast.
@@ -88,15 +88,19 @@ class Lease(Inheritable):
 
     def _renew(self) -> bool:
         fence = self._fence
+
+        def take(sent: float) -> bool:
+            with self._mutex:
+                # A renewal that set out before the lock was won does not show that its key is still there.
+                if self.held and fence is self._fence:
+                    self._renewed = max(self._renewed, sent)
+                return self.held
+
+        renewal = {"lease": str(self.id)} | fence
         try:
-            _, sent = self._transport.timed_call("lease/renew", {"lease": str(self.id)} | fence, self.remaining)
+            return take(self._transport.timed_call("lease/renew", renewal, self.remaining, late=LateAnswer(take))[1])
         except Error:
             return False
-        with self._mutex:
-            # A renewal that set out before the lock was won does not show that its key is still there.
-            if self.held and fence is self._fence:
-                self._renewed = sent
-            return self.held
 
 
 class Lock(Lease):

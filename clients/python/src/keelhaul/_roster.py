@@ -46,6 +46,11 @@ class Roster:
             self.usual = self.usual[1:] + self.usual[:1]
         self.home = (self._spares if spares_turn else self.usual)[0]
 
+    def return_to(self, address: str) -> None:
+        if address in self.usual or address in self._spares:
+            self.home = address
+            self._arrange()
+
     def answered(self, address: str, group: str, members: str | None) -> None:
         """Take note of an answer, with the members' URLs if it has them."""
         self._misses = 0

@@ -18,6 +18,10 @@ class Damaged(Exception):
     """A reply cannot be believed."""
 
 
+class Overdue(TimeoutError):
+    """No reply has begun, and the connection can still take one."""
+
+
 class Declined(Exception):
     """A replica did not run the request, and never will."""
 

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from http.client import HTTPConnection
 from typing import Any, NoReturn, TypeVar
 
-from ._background import no_fork, now
+from ._background import no_fork
 from ._route import ShutOut
 
 File = str | os.PathLike[str]
@@ -70,7 +70,7 @@ class _SteppingSocket(ssl.SSLSocket):
         return self._in_steps(super().send, *args)
 
     def _in_steps(self, step: Callable[..., T], *args: object) -> T:
-        deadline = None if self._patience is None else now() + self._patience
+        """Its timeout is for silence, and not for a whole record, which may be long in coming."""
         while True:
             try:
                 with no_fork():
@@ -81,7 +81,7 @@ class _SteppingSocket(ssl.SSLSocket):
                 awaited = selectors.EVENT_WRITE
             with _Selector() as selector:
                 selector.register(self, awaited)
-                if not selector.select(None if deadline is None else deadline - now()):
+                if not selector.select(self._patience):
                     raise TimeoutError("timed out")
 
 

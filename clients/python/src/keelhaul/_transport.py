@@ -25,7 +25,7 @@ from ._departures import Departure, drop_unsent
 from ._endpoints import Answer, Census, addresses_of, group_of
 from ._errors import Refused, Unavailable, UnknownOutcome
 from ._roster import Roster
-from ._route import TROUBLES, Busy, Damaged, Declined, Pace, Route, ShutOut
+from ._route import TROUBLES, Busy, Damaged, Declined, Overdue, Pace, Route, ShutOut
 from ._tls import Credentials, SecureConnection, explained
 from ._values import Json, Stamp, stamp_field, stamp_of
 
@@ -64,10 +64,19 @@ class Request:
         self.path = f"/keelhaul/v1/{name}"
         self.seen, self.deadline = seen, deadline
         self.on_old_connection = False
+        self.may_be_late = False  # whether its reply is of use after the call has moved on
         self.body = json.dumps(fields | stamp_field("seen", seen), separators=(",", ":")).encode()
         self.digest = hashlib.sha256(self.body).digest()
         if len(self.body) > MAX_REQUEST:
             raise Refused("too_large", f"the request has over {MAX_REQUEST} bytes")
+
+
+class LateAnswer:
+    """Keeps a call's attempts open when it moves on. A path that has slowed down may leave no time to connect anew."""
+
+    def __init__(self, take: Callable[[float], object]) -> None:
+        self.take = take  # gets when the attempt began, as soon as it has succeeded
+        self.answer: tuple[Json, float] | None = None
 
 
 class Transport(Inheritable):
@@ -177,18 +186,21 @@ class Transport(Inheritable):
             self.call("epochs", {"after": str(LAST_EPOCH)})
         return self.timed_call(name, fields, deadline - now(), kind)[0]
 
-    def timed_call(self, name: str, fields: Json, timeout: float, kind: Kind = Kind.HARMLESS) -> tuple[Json, float]:
+    def timed_call(
+        self, name: str, fields: Json, timeout: float, kind: Kind = Kind.HARMLESS, late: LateAnswer | None = None
+    ) -> tuple[Json, float]:
         """Return the reply, and when the attempt that got it began."""
         deadline = now() + timeout
         route = Route(self)
         in_doubt = False  # whether a copy of a write may apply
         asked_wait = int(fields.get("wait_ms", 0)) / 1000
         while now() < deadline and not self.closed.is_set():
-            if route.refusal and deadline - now() < LAST_TRY:
+            if (late and late.answer) or (route.refusal and deadline - now() < LAST_TRY):
                 break
             if not self.find_group(route, deadline):
                 continue
             request = Request(name, fields, self.stamp, deadline)
+            request.may_be_late = late is not None
             address, connection, sent, began = self.home, None, None, now()
             try:
                 left = max(deadline - began, 0.001)
@@ -202,7 +214,9 @@ class Transport(Inheritable):
                 waited = now() - sent
                 reply = self.receive(request, response, deadline)
             except TROUBLES as trouble:
-                if connection:
+                if connection and late and sent and isinstance(trouble, Overdue):
+                    start(self._await_late, late, address, connection, request, began, sent)
+                elif connection:
                     self._release(address, connection, sound=isinstance(trouble, Busy))
                 in_doubt |= sent is not None and kind is not Kind.HARMLESS and not isinstance(trouble, Declined)
                 spent = isinstance(trouble, Busy) and name not in INSISTENT_CALLS and not self.pace.may_repeat()
@@ -215,16 +229,40 @@ class Transport(Inheritable):
             self._release(address, connection, sound=True)
             route.answered(None if asked_wait or len(request.body) > LARGE_REQUEST else waited)
             self.heard_from(address, reply)
+            if late:
+                late.answer = reply, began  # which ends the waits of earlier attempts
             if "error" not in reply:
                 return reply, began
             if in_doubt:
                 raise UnknownOutcome(f"the write may yet apply, though a copy was refused: {refusal_of(reply)}")
             raise refusal_of(reply)
+        if late and late.answer:
+            return late.answer
         if in_doubt:
             raise UnknownOutcome(f"the write may or may not apply: {route.cause}")
         if self.closed.is_set():
             raise Unavailable("the client is closed")
         raise route.refusal or Unavailable(f"no answer from the group: {route.cause}")
+
+    def _await_late(
+        self, late: LateAnswer, address: str, connection: HTTPConnection, request: Request, began: float, sent: float
+    ) -> None:
+        """A replica that gives the first answer after all becomes home again, with its connection."""
+        has_begun = sound = False
+        with suppress(*TROUBLES):
+            while not (has_begun or late.answer or self.closed.is_set()) and now() < request.deadline:
+                has_begun = _is_readable(connection.sock, 0.1)
+            if has_begun:
+                connection.sock.settimeout(max(request.deadline - now(), 0.001))
+                reply = self.receive(request, connection.getresponse(), request.deadline)
+                if sound := "error" not in reply:
+                    self.pace.learn(now() - sent, at_once=False)
+                    late.take(began)
+                    with self.news:
+                        self.leave(self.home)
+                        self._roster.return_to(address)
+                    late.answer = reply, began
+        self._release(address, connection, sound=sound)
 
     def find_group(self, route: Route, deadline: float) -> bool:
         """Try once to learn which group the client belongs to, unless it knows, or has no choice."""
@@ -266,7 +304,7 @@ class Transport(Inheritable):
         with self.news:
             while self._idle and address == self.home:
                 connection = self._idle.pop()
-                if not _hung_up(connection):
+                if not _is_readable(connection.sock, 0):  # or it has hung up
                     connection.sock.settimeout(patience)
                     return connection
                 connection.close()
@@ -321,6 +359,8 @@ class Transport(Inheritable):
                 link.recv(1)  # which raises the alert, if the replica sent one before it hung up
                 raise
             departure.await_end()
+            if request.may_be_late and not _is_readable(link, link.gettimeout()):
+                raise Overdue("timed out")
             response = connection.getresponse()
             departure.end()
         except OSError as error:
@@ -414,7 +454,7 @@ def _in_one_packet(link: socket.socket) -> Iterator[None]:
         link.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
 
 
-def _hung_up(idle: HTTPConnection) -> bool:
+def _is_readable(link: socket.socket, within: float | None) -> bool:
     with selectors.DefaultSelector() as selector:
-        selector.register(idle.sock, selectors.EVENT_READ)
-        return bool(selector.select(0))
+        selector.register(link, selectors.EVENT_READ)
+        return bool(selector.select(within))
