@@ -2,6 +2,7 @@ package kv
 
 import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/format"
 	"github.com/keelhaul/keelhaul/internal/base/timeline"
 )
 
@@ -25,6 +26,8 @@ func (tx *transaction) keepsOut(r *pb.Request) bool {
 		return false
 	case *pb.Request_Restore, *pb.Request_SessionOpen, *pb.Request_SessionClose, *pb.Request_Status, *pb.Request_Epochs:
 		return r.ForReserve == nil
+	case *pb.Request_AuditSet, *pb.Request_AuditList: // so that the trails are there for the first write
+		return r.ForReserve == nil || tx.rules < format.Rules8
 	}
 	return true
 }
