@@ -31,7 +31,7 @@ func budgetRig(t *testing.T) (r rig, costly []any) {
 	for i := range 1000 {
 		r.must(put(fmt.Sprint("k", i), ""))
 	}
-	return r.uncounted(), slices.Repeat([]any{&pb.RangeRequest{Key: text("k"), RangeEnd: text("l"), CountOnly: true}}, 8)
+	return r, slices.Repeat([]any{visitAll("k", "l")}, 8)
 }
 
 func TestLimitedRequestHasASmallerLimit(t *testing.T) {

@@ -10,7 +10,12 @@ import (
 // Only a read may, since replicas differ in when they can, and a write's charges decide its outcome. Nor may it while
 // the range may have keys that no request sees.
 func (k *recordKeeper) mayPassOver(r *pb.RangeRequest) bool {
-	return k.reading && len(r.RangeEnd) > 0 && !k.endings.mayHide(r.Key, r.RangeEnd)
+	if !k.reading || len(r.RangeEnd) == 0 {
+		return false
+	}
+	hides := k.endings.mayHide(r.Key, r.RangeEnd)
+	k.request.mayGetCheaper = k.request.mayGetCheaper || hides
+	return !hides
 }
 
 // startOfLast returns a key from which on a range now has more keys than its limit, or else its first.
@@ -31,7 +36,12 @@ func (k *recordKeeper) count(r *pb.RangeRequest) (keys int64, known bool) {
 		return 0, false
 	}
 	s := records.between(r.Key, r.RangeEnd)
-	if keys, known = k.store.Count(s.from, s.to); !known || r.Revision <= 0 || r.Revision == k.meta.index {
+	if keys, known = k.store.Count(s.from, s.to); !known { // as after a load. To visit the keys would cost each read as much again.
+		k.request.mayGetCheaper = true
+		k.store.Tally(s.from, s.to, k.withinLimit)
+		keys, known = k.store.Count(s.from, s.to)
+	}
+	if !known || r.Revision <= 0 || r.Revision == k.meta.index {
 		return keys, known
 	}
 	growth, known := k.history.growthSince(r.Revision, r.Key, r.RangeEnd, keys)

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 func TestAPageCostsWhatItReturnsWithItsCount(t *testing.T) {
@@ -72,5 +73,64 @@ func TestACountIsTheLengthOfTheWholeList(t *testing.T) {
 	}
 }
 
-// uncounted returns a rig whose store has just been loaded, so that a count visits every key.
-func (r rig) uncounted() rig { return r.reload(func() bool { return false }) }
+// visitAll is a read that costs a visit to each key of its range, and returns only their number.
+func visitAll(key, end string) *pb.RangeRequest {
+	return &pb.RangeRequest{Key: text(key), RangeEnd: text(end), MinModRevision: 1 << 60}
+}
+
+var smallReads = []*pb.RangeRequest{
+	{Key: text("k"), RangeEnd: text("l"), Limit: 1},
+	{Key: text("k"), RangeEnd: text("l"), Limit: 1, SortOrder: pb.SortOrder_SORT_ORDER_DESCEND},
+	{Key: text("k"), RangeEnd: text("l"), CountOnly: true},
+}
+
+// withTooManyToVisit has 20,000 keys under k, which is more than a limited name's read may visit.
+func withTooManyToVisit(t *testing.T) rig {
+	r := newRig(t, Limits{Work: 640_000, SliceBytes: 20_000})
+	r.TakeFormat7()
+	r.fill(20_000, sized("k", 100))
+	return r
+}
+
+func (r rig) expectCheapSmallReads() {
+	r.t.Helper()
+	for _, read := range smallReads {
+		r.Tick(maxDebt)
+		if got := r.doAs(OwnerOf("alice"), read); got.GetRange().GetCount() != 20_000 || r.spentReading.work > 1000 {
+			r.t.Errorf("%v gives %.80s for %d units of work", read, show(got), r.spentReading.work)
+		}
+	}
+}
+
+func TestALeaseThatIsEndingMakesOnlyItsOwnRangesCostly(t *testing.T) {
+	r := withTooManyToVisit(t)
+	r.must(grant(1, 60), grant(2, 60), leased("z", 1), leased("k0000005+", 2))
+	r.fill(500, onLease(1, 1))
+	r.fill(500, onLease(2, 1))
+	r.must(del("k0000005+", ""))
+	r.expect(&pb.LeaseRevokeRequest{Id: 1}, "LEASE_ENDING")
+	r.expectCheapSmallReads()
+
+	r.must(leased("k9", 2))
+	r.expect(&pb.LeaseRevokeRequest{Id: 2}, "LEASE_ENDING")
+	for _, read := range smallReads {
+		r.Tick(maxDebt)
+		if got, all := r.as(OwnerOf("alice"), read), r.must(read).GetRange(); got != "BUSY" || all.Count != 20_000 {
+			t.Errorf("with an unswept key at its end, %v gives %.80s, and counts %d", read, got, all.Count)
+		}
+	}
+}
+
+func TestSmallReadsCountALoadedStoreOnceAndAreNeverTooLarge(t *testing.T) {
+	r := withTooManyToVisit(t).reload(func() bool { return false })
+	for tries := 0; ; tries++ {
+		r.Tick(maxDebt)
+		got := r.doAs(OwnerOf("alice"), smallReads[0])
+		if got.Err() == nil && tries > 0 {
+			break
+		} else if got.Error != pb.Error_ERROR_BUSY || tries > 20 {
+			t.Fatalf("try %d gives %.80s", tries, show(got))
+		}
+	}
+	r.expectCheapSmallReads()
+}

@@ -175,7 +175,16 @@ func (k *endingKeeper) wentWithRange(key []byte) bool {
 // mayHide reports whether a client's range may have unswept keys.
 func (k *endingKeeper) mayHide(first, end []byte) bool {
 	return slices.ContainsFunc(k.all(), func(e ending) bool {
-		return e.lease != 0 || InRange(first, e.from, e.end) || InRange(e.from, first, end)
+		if e.lease == 0 {
+			return InRange(first, e.from, e.end) || InRange(e.from, first, end)
+		}
+		rows, prefix := e.rows()
+		hides := false
+		k.scan(span{slices.Concat(prefix, first), rows.to}, func(stored, _ []byte) bool {
+			hides = InRange(stored[len(prefix):], first, end)
+			return false
+		})
+		return hides
 	})
 }
 
@@ -186,7 +195,7 @@ func (k *endingKeeper) liveAt(key []byte, r *Record, revision int64) bool {
 	}
 	e := k.ofKey(key, r)
 	live := e == nil || revision < e.next.Revision
-	k.request.metUnswept = k.request.metUnswept || !live
+	k.request.mayGetCheaper = k.request.mayGetCheaper || !live
 	return live
 }
 

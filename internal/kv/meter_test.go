@@ -18,9 +18,8 @@ func TestLongCallsReportProgress(t *testing.T) {
 	r, reports := newRig(t, Limits{}), 0
 	r.must(grant(1, 60))
 	r.fill(10_000, onLease(1, 10))
-	r = r.uncounted()
 	r.Progress = func() { reports++ }
-	count := &pb.RangeRequest{Key: text(noEnd), RangeEnd: text(noEnd), CountOnly: true}
+	count := visitAll(noEnd, noEnd)
 	for i, call := range []func(){
 		func() { r.must(txn(slices.Repeat([]any{count}, 20)...)) },
 		func() { r.must(repeated(20, count)) },

@@ -134,8 +134,8 @@ func (b *readBatch) executeRead(r *pb.Request) *pb.Response {
 	misses := b.tx.store.Misses()
 	b.tx.reading = true
 	response := b.execute(r)
-	if response.Error == pb.Error_ERROR_TOO_MUCH_WORK && (b.tx.store.Misses() != misses || b.tx.request.metUnswept) {
-		response.Error = pb.Error_ERROR_BUSY // it may do better when the store is warm, or the keys are swept
+	if response.Error == pb.Error_ERROR_TOO_MUCH_WORK && (b.tx.store.Misses() != misses || b.tx.request.mayGetCheaper) {
+		response.Error = pb.Error_ERROR_BUSY // it may do better when the store is warm and counted, or the keys are swept
 	}
 	// Timers differ between replicas, so only a read may show them.
 	if lease := response.GetLeaseTimeToLive(); lease != nil {

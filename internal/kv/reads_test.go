@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
 
 // slowly gives a rig a clock by which each unit of work takes some time.
@@ -25,8 +24,7 @@ func (r rig) readAll(list ...any) (shown []string) {
 func TestReadThatWouldTimeOutIsStoppedForGood(t *testing.T) {
 	r := newRig(t, Limits{})
 	r.fill(50_000, sized("k", 0))
-	r = r.uncounted()
-	count := &pb.RangeRequest{Key: text("k"), RangeEnd: text("l"), CountOnly: true}
+	count := visitAll("k", "l")
 	long := txn(slices.Repeat([]any{count}, 100)...)
 	r.must(long)
 	now := r.slowly(time.Microsecond)
@@ -51,8 +49,7 @@ func TestFloodOfReadsHoldsASlowMachineBriefly(t *testing.T) {
 func TestSlowReadSpendsTheTicksShare(t *testing.T) {
 	r := newRig(t, Limits{})
 	r.fill(5000, sized("k", 0))
-	r = r.uncounted()
-	count := &pb.RangeRequest{Key: text("k"), RangeEnd: text("l"), CountOnly: true}
+	count := visitAll("k", "l")
 	r.slowly(time.Millisecond)
 	r.readAll(count)
 	if got := r.readAll(get("small", ""), count); !slices.Equal(got, []string{"of 0", "BUSY"}) {

@@ -11,6 +11,14 @@ import (
 	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
+// hideAKey leaves an unswept one under k, so that a count of those visits every key.
+func (r rig) hideAKey() {
+	r.TakeFormat7()
+	r.must(grant(1, 60), leased("kz", 1))
+	r.fill(14_000, onLease(1, 1))
+	r.expect(&pb.LeaseRevokeRequest{Id: 1}, "LEASE_ENDING")
+}
+
 func TestAFlipBetweenAChunksProofAndTheReplysChecksumChangesNoAnswer(t *testing.T) {
 	slow.Test(t)
 	for name, request := range map[string]any{
@@ -22,7 +30,7 @@ func TestAFlipBetweenAChunksProofAndTheReplysChecksumChangesNoAnswer(t *testing.
 		r := newRig(t, Limits{})
 		r.must(put("k", "open"))
 		r.fill(70_000, sized("k", 50))
-		r = r.uncounted()
+		r.hideAKey()
 		want := r.Read(encoded(request))
 		r.Tick(0)
 		value, flipped := r.Machine.keys.current(text("k")).Value, false
@@ -42,7 +50,7 @@ func TestAFlipBetweenAChunksProofAndTheReplysChecksumChangesNoAnswer(t *testing.
 func TestAFlipBetweenAChunksProofAndItsCountChangesNoAnswer(t *testing.T) {
 	r := newRigWithChunks(t, Limits{}, 4096)
 	r.fill(70_000, sized("k", 1))
-	r = r.uncounted()
+	r.hideAKey()
 	request := encoded(&pb.RangeRequest{Key: text("k"), RangeEnd: text("l"), Limit: 1})
 	want := r.Read(request)
 	var keys [][]byte

@@ -72,8 +72,8 @@ type request struct {
 	ending  *ending
 	// unsweptBytes is what the later slices of its own deletion will free.
 	unsweptBytes int64
-	// metUnswept says that it has spent work on a key that it may not see.
-	metUnswept bool
+	// mayGetCheaper says that it has spent work for a passing reason: on unswept keys, or for want of the index's counts.
+	mayGetCheaper bool
 	// sweptKeys and maxSlice are for slices.go, and so is continues, which says that another operation follows the current one.
 	sweptKeys, maxSlice int64
 	continues           bool

@@ -1,9 +1,12 @@
 package merkle
 
-import "bytes"
+import (
+	"bytes"
+	"slices"
+)
 
 // A tally is the number of records under an entry of the index, plus uncounted for each chunk there whose
-// records are not known. A chunk is uncounted from a load until it is scrubbed or rewritten.
+// records are not known. A chunk is uncounted from a load until it is scrubbed, rewritten or tallied.
 //
 // Invariant: a chunk's tally is right or uncounted, an inner entry's is the sum of its page's, and
 // a page's seal is the sum of its tallies, each times a weight that follows from its entry.
@@ -19,7 +22,7 @@ const blankTally = ^tally(0)
 const wrongTally = "the index has a wrong count"
 
 // Count returns the number of keys in [from, to), from two chunks and the index. An empty to means no upper bound.
-// It may be unable to until a scrub has passed, which differs between replicas. So no write may depend on it.
+// It may be unable to until a scrub or a [Store.Tally] has passed, which differs between replicas. So no write may depend on it.
 func (s *Store) Count(from, to []byte) (keys int64, known bool) {
 	if s.err != nil || s.Incomplete() {
 		return 0, false
@@ -36,6 +39,38 @@ func (s *Store) Count(from, to []byte) (keys int64, known bool) {
 	}
 	// The first chunk's keys below the range have been subtracted, even if that chunk is uncounted.
 	return int64(between), between < uncounted/2
+}
+
+// Tally counts the chunks of [from, to) that are uncounted, for as long as proceed allows. What it has counted stays so,
+// and the next call goes on from there. Its charges differ between replicas too.
+func (s *Store) Tally(from, to []byte, proceed func() bool) {
+	if s.err != nil || s.Incomplete() {
+		return
+	}
+	defer s.catch()
+	for key, read := bytes.Clone(from), 0; below(key, to) && proceed() && s.err == nil; {
+		s.Charge(1)
+		p, i, next := s.index.around(key)
+		switch ahead := slices.Index(p.tallies[i:], uncounted); {
+		case ahead == 0:
+			s.readAhead(key, to, read)
+			c := s.find(key, new(chunk))
+			s.recount(*c)
+			again := s.prove(c.slot) // a second run of the read would believe the tally, so it is made twice
+			path := s.index.pathTo(c.low, c.slot)
+			check(path.tally() == tally(again.count()), wrongTally)
+			next, read = c.high, read+1
+		case ahead > 0:
+			next = p.key(i + ahead)
+		case i+1 < len(p.entries):
+			next = p.key(len(p.entries) - 1)
+		}
+		if len(next) == 0 {
+			return
+		}
+		check(bytes.Compare(next, key) > 0, "the index is out of order")
+		key = append(key[:0], next...)
+	}
 }
 
 // rank returns the tally of all that is below a key.

@@ -26,6 +26,26 @@ func TestALoadedStoreCountsOnceItIsScrubbed(t *testing.T) {
 	}
 }
 
+func TestALoadedStoreTalliesARangeOnceAndInSteps(t *testing.T) {
+	first := countedStore(20_000)
+	blobs, _ := save(first.Snapshot())
+	s, _ := Load(Options{Key: testKey, ChunkSize: 128}, first.Root(), nil, blobs.source)
+	from, to, calls := benchKey(nil, 100), benchKey(nil, 19_000), 0
+	for known := false; !known; _, known = s.Count(from, to) {
+		steps := 0
+		if s.Tally(from, to, func() bool { steps++; return steps <= 3000 }); calls > 20 {
+			t.Fatal("it does not get on:", s.Err())
+		}
+		calls++
+	}
+	if keys, _ := s.Count(from, to); keys != 18_900 || calls < 2 {
+		t.Errorf("%d keys after %d calls", keys, calls)
+	}
+	if _, known := s.Count(nil, nil); known || scrub(s) != nil {
+		t.Errorf("it has gone beyond the range: %v", s.Err())
+	}
+}
+
 func TestCountsFollowWritesAndTheirUndoing(t *testing.T) {
 	s := New(Options{Key: testKey, ChunkSize: 64})
 	w := newWorld(5, s)
