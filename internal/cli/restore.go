@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -65,6 +66,11 @@ If some cannot be read or given, no key is changed.`,
 			return err
 		}
 		defer from.close()
+		if revoked.dir != "" && !check {
+			if err := r.requireSiteOf(revoked.dir); err != nil {
+				return err
+			}
+		}
 		if revoked.only {
 			return revoked.giveAlone(r, &from)
 		}
@@ -192,6 +198,7 @@ func (r *run) send(pages backup.Pages, verified *backup.Verified, allowed consen
 	if allowed.drill {
 		return r.drill(summary, verified.Final(pages))
 	}
+	r.auditEarly(verified.Audited)
 	restore := backup.Fill
 	if allowed.replace && allowed.stranger(summary, r.Group()) == nil {
 		restore = backup.Restore
@@ -218,6 +225,16 @@ func (r *run) send(pages backup.Pages, verified *backup.Verified, allowed consen
 		client.Stamp
 		Backup summaryJSON `json:"backup"`
 	}{opened, summaryOf(summary)}, "restored %v\nnow at %v", summaryOf(summary), opened)
+}
+
+// auditEarly starts a backup's trails while the group is still open, so that they have the first write after the
+// restore, even if this command does not live to see it end. What fails here is tried again then, and reported.
+func (r *run) auditEarly(audited []*pb.AuditSetRequest) {
+	brief := *r
+	var cancel context.CancelFunc
+	brief.ctx, cancel = context.WithTimeout(r.ctx, strangersWait)
+	defer cancel()
+	_ = brief.resumeAudits(audited)
 }
 
 // lanes returns a way to each endpoint alone. None connects until it is used.

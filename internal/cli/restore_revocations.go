@@ -6,6 +6,7 @@ import (
 	"crypto/ecdsa"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"sync"
 	"time"
@@ -35,13 +36,15 @@ type revocations struct {
 func (v *revocations) addFlags(command *cobra.Command) {
 	command.Flags().BoolVar(&v.only, "revocations-only", false, "give the group the copy's revocations, roles and trust, and change no key")
 	command.Flags().BoolVar(&v.ignoreMissing, "ignore-missing-revocations", false, "restore even if some revocations cannot be read or given, so that revoked clients may be served")
-	command.Flags().StringVar(&v.dir, "dir", "", "the `directory` of the group to restore; needed only if the copy's group has revoked replicas that this one has not")
+	command.Flags().StringVar(&v.dir, "dir", "", "the `directory` of the site to restore, which the endpoints must lead to; needed if the copy's group has revoked replicas that this one has not")
 }
 
 var (
 	errNoList         = errors.New("the backup does not say what was revoked, since an earlier keelhaul made it")
 	errPlainText      = errors.New("the group was reached without TLS, and so knows no certificates")
 	errOtherAuthority = errors.New("the group has another authority")
+	errRevokesItself  = errors.New("the copy revokes the certificate in --cert, which could then restore nothing\n" +
+		"No key was changed. Use the latest certificate with all rights of the copy's own group, such as that in its keys/client")
 )
 
 // listsOf returns every list that can be read, and an error if there may be others. A mirror need not have been verified.
@@ -87,6 +90,9 @@ func (v *revocations) giveFirst(r *run, from *source, verified *backup.Verified)
 		return nil // A group that serves has a list of its own, and loses nothing by such a backup.
 	}
 	failure := v.give(r, lists)
+	if errors.Is(failure, errRevokesItself) {
+		return failure
+	}
 	if errors.Is(failure, errPlainText) || errors.Is(failure, errOtherAuthority) {
 		r.warn("the copy's revocations are left out: %v", failure)
 		return nil
@@ -126,6 +132,8 @@ func (v *revocations) give(r *run, lists [][]byte) (failure error) {
 		list, err := rights.OpenRevocations(signed, authority)
 		if err != nil {
 			foreign++
+		} else if !v.only && r.isRevokedBy(list) {
+			return errRevokesItself
 		} else if !own.Covers(list) {
 			if list, err = v.sparingReplicas(list, own, r.config.ForReserve); err == nil {
 				_, _, err = r.revoke(list.Signed)
@@ -139,6 +147,13 @@ func (v *revocations) give(r *run, lists [][]byte) (failure error) {
 		failure = errors.Join(failure, rights.ErrForged)
 	}
 	return failure
+}
+
+// isRevokedBy reports whether a list would shut the command itself out.
+func (r *run) isRevokedBy(list *rights.Revocations) bool {
+	text, _ := os.ReadFile(r.cert) // If it is gone, the group will say what it makes of the certificate.
+	own, err := config.ParseCertificates(text)
+	return err == nil && list.Describe(rights.OwnCredential(own[0]), time.Now()).State == rights.Revoked
 }
 
 // sparingReplicas returns a list that shuts out none of a group's own replicas. A list names them by seat, so

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/config"
 )
 
 // A group and its reserves share the id that clients go by, so a client may be answered by any of them.
@@ -63,6 +64,21 @@ func (r *run) requireOneSite() error {
 	}
 	if unknown := r.strangers(seen); len(unknown) > 0 {
 		return fmt.Errorf("these endpoints do not answer, and may be of another site than the rest:\n%w\n%s, and leave out those that are down", errors.Join(unknown...), advice)
+	}
+	return nil
+}
+
+// requireSiteOf returns an error unless the endpoints lead to the site that a directory describes, and to no other.
+func (r *run) requireSiteOf(dir string) error {
+	meant, err := config.LoadGroup(dir)
+	if err == nil {
+		err = r.meetSite()
+	}
+	if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(r.sightEndpoints(), func(s sighting) bool { return s.GetGroupId() == meant.GroupID() && s.GetSiteId() == meant.SiteID() }) {
+		return fmt.Errorf("no endpoint says that it is of the site in --dir %s\nNothing was changed. Give that site's replicas in --endpoints", dir)
 	}
 	return nil
 }

@@ -78,3 +78,13 @@ func (s site) says(pattern string, args ...string) {
 		return err == nil && regexp.MustCompile(pattern).Match(output)
 	})
 }
+
+func TestATakeoverDoesNotShutItselfOut(t *testing.T) {
+	north, south, file := sites(t, cluster.Options{Replicas: 1, TLS: true})
+	north.run("cert", "renew", "client", "--dir", north.Dir())
+	north.run("cert", "revoke", "client", "--old", "--dir", north.Dir())
+	north.run("backup", file+".later")
+	south.refuses("revokes the certificate in --cert", "restore", file+".later", "--take-over")
+	south.waits(file)
+	north.run("restore", file+".later", "--take-over", endpointsOf(south))
+}

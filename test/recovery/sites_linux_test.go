@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -45,4 +46,25 @@ func TestARestoreRefusesTheEndpointsOfTwoSites(t *testing.T) {
 	south.Kill(1)
 	north.refuses("may be of another site", "restore", file, "--replace", both)
 	north.stock(north.Endpoints()...).reads("lost")
+}
+
+func TestARestoreReplacesOnlyTheSiteOfItsDirectory(t *testing.T) {
+	north, south, file := sites(t, cluster.Options{Replicas: 1})
+	north.refuses("site in --dir", "restore", file, "--replace", "--dir", south.Dir())
+	north.refuses("site in --dir", "restore", file, "--replace", "--prefix", "k", "--dir", south.Dir())
+	north.stock(north.Endpoints()...).reads("lost")
+	south.run("restore", file, "--take-over", "--dir", south.Dir())
+}
+
+// The record of the epoch shows that the trail was there before it, and so needed nothing more of the command.
+func TestAReserveAuditsFromItsFirstWrite(t *testing.T) {
+	north, south, file := sites(t, cluster.Options{Replicas: 1})
+	north.run("audit", "enable", "k")
+	north.run("backup", file)
+	south.run("restore", file, "--take-over")
+	south.run("put", "k", "first", "--timeout", "2m")
+	output, _ := south.command("audit", "k", "--timeout", "2m").CombinedOutput()
+	if !regexp.MustCompile(`(?s)enable.*(lost|loss).*"first"`).Match(output) {
+		t.Errorf("%s", output)
+	}
 }
