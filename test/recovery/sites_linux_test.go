@@ -64,7 +64,7 @@ func TestAReserveAuditsFromItsFirstWrite(t *testing.T) {
 	south.run("restore", file, "--take-over")
 	south.run("put", "k", "first", "--timeout", "2m")
 	output, _ := south.command("audit", "k", "--timeout", "2m").CombinedOutput()
-	if !regexp.MustCompile(`(?s)enable.*(lost|loss).*"first"`).Match(output) {
+	if !regexp.MustCompile(`(?s)enable.*restored a backup.*"first"`).Match(output) {
 		t.Errorf("%s", output)
 	}
 }
