@@ -30,6 +30,8 @@ func Commands() []*cobra.Command {
 type run struct {
 	*client.Client
 	config client.Config
+	// earlier says that the group runs a program from before reserves, which may not check that it is empty.
+	earlier bool
 	// ctx ends at Ctrl-C.
 	ctx     context.Context
 	command *cobra.Command

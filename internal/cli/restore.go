@@ -170,6 +170,9 @@ func (r *run) takes(summary *pb.Summary, allowed consent) error {
 			`Save them with "keelhaul backup", and then add --replace`, state.Keys, state.Leases)
 	case state.ProducerBytes > 0 && !allowed.replace:
 		return errors.New("the group has producers, which would be forgotten; add --replace if you mean that")
+	case r.earlier && (!allowed.replace || stranger != nil):
+		return fmt.Errorf("the group runs an earlier release, which would delete what a client writes just now\n"+
+			"Nothing was changed. Upgrade it first. If no client writes to it, give --replace and --from-group %s", sourceOf(summary))
 	case summary.DataBytes > state.QuotaBytes:
 		return fmt.Errorf(`the group's quota is %s, but this takes %s; raise "quota" first`, size(state.QuotaBytes), size(summary.DataBytes))
 	}

@@ -76,6 +76,7 @@ func (r *run) meetReserve() error {
 		r.Client, r.config, insider = insider, config, r.Client
 	}
 	if insider.Close(); errors.Is(err, pb.Error_ERROR_MALFORMED) {
+		r.earlier = true
 		return nil
 	}
 	return err
