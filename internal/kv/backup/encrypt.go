@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"strings"
 
 	"filippo.io/age"
+	"filippo.io/age/armor"
 
 	"github.com/keelhaul/keelhaul/internal/base/userfile"
 )
@@ -15,13 +17,17 @@ import (
 // ErrEncrypted is wrapped by the error for a file that no identity at hand decrypts.
 var ErrEncrypted = errors.New("it is encrypted")
 
+const ageHeader, onlyAgeKeys = "age-encryption.org/", "only the keys of age-keygen will do"
+
+var sshRecipient = regexp.MustCompile(`(?m)^\s*ssh-\w+ AAAA`)
+
 // Recipients takes public keys of age, and the names of files that list some.
 func Recipients(given []string) (all []age.Recipient, _ error) {
 	for _, one := range given {
 		text := []byte(one)
 		if strings.Contains(strings.ToUpper(one), "AGE-SECRET-KEY-") {
 			return nil, errors.New(`that is a private key; encrypt to its public key, which "age-keygen -y" prints`)
-		} else if !strings.HasPrefix(one, "age1") {
+		} else if !strings.HasPrefix(one, "age1") && !sshRecipient.Match(text) {
 			var err error
 			if text, err = userfile.ReadText(one); err != nil {
 				return nil, fmt.Errorf("a recipient is a public key that begins with age1, or a file of those: %w", err)
@@ -29,6 +35,9 @@ func Recipients(given []string) (all []age.Recipient, _ error) {
 		}
 		if bytes.Contains(text, []byte("AGE-SECRET-KEY-")) {
 			return nil, fmt.Errorf(`%s has a private key; encrypt to its public key, which "age-keygen -y" prints`, one)
+		}
+		if sshRecipient.Match(text) {
+			return nil, fmt.Errorf("%s has an SSH key; %s", one, onlyAgeKeys)
 		}
 		found, err := age.ParseRecipients(bytes.NewReader(trimLines(text))) //nolint:staticcheck // It also takes keys that are not post-quantum, the only ones that Debian's age-keygen makes.
 		if err != nil {
@@ -53,6 +62,12 @@ func Identities(paths []string) (all []age.Identity, _ error) {
 		text, err := userfile.ReadText(path)
 		if err != nil {
 			return nil, err
+		}
+		switch {
+		case bytes.HasPrefix(text, []byte(ageHeader)) || bytes.Contains(text, []byte(armor.Header)):
+			return nil, fmt.Errorf(`%s is itself encrypted, as with a passphrase; give --identity <(age -d %[1]s)`, path)
+		case bytes.Contains(text, []byte(" PRIVATE KEY-----")):
+			return nil, fmt.Errorf(`%s is a key of SSH or TLS; %s. Decrypt a backup for an SSH key with "age -d" first`, path, onlyAgeKeys)
 		}
 		found, err := age.ParseIdentities(bytes.NewReader(trimLines(text)))
 		if err != nil {

@@ -39,10 +39,10 @@ func unpacked(file io.Reader, identities []age.Identity, layers int) (content io
 			return nil, fmt.Errorf("%w: its header for gzip: %w", ErrDamaged, err)
 		}
 		return unpacked(gzipped{unpacker}, identities, layers-1)
-	case layers > 0 && bytes.HasPrefix(start, []byte("age-encryption.org/")):
-		content, err = Decrypt(buffered, identities)
+	case layers > 0 && bytes.HasPrefix(start, []byte(ageHeader)):
+		content, err = decryptFile(buffered, identities)
 	case layers > 0 && string(start) == armor.Header:
-		content, err = Decrypt(armor.NewReader(buffered), identities)
+		content, err = decryptFile(bufio.NewReader(armor.NewReader(buffered)), identities)
 	default:
 		return buffered, nil
 	}
@@ -50,6 +50,15 @@ func unpacked(file io.Reader, identities []age.Identity, layers int) (content io
 		return nil, err
 	}
 	return unpacked(content, identities, layers-1)
+}
+
+// decryptFile is Decrypt for a file that age itself may have made.
+func decryptFile(file *bufio.Reader, identities []age.Identity) (io.Reader, error) {
+	const withPassphrase = ageHeader + "v1\n-> scrypt "
+	if start, _ := file.Peek(len(withPassphrase)); string(start) == withPassphrase {
+		return nil, fmt.Errorf(`%w with a passphrase; run "age -d FILE | keelhaul restore -"`, ErrEncrypted)
+	}
+	return Decrypt(file, identities)
 }
 
 // gzipped tells damage from a file that cannot be read.
