@@ -129,12 +129,12 @@ func (v *revocations) give(r *run, lists [][]byte) (failure error) {
 	}
 	foreign := 0
 	for _, signed := range lists {
-		list, err := rights.OpenRevocations(signed, authority)
-		if err != nil {
+		switch list, err := rights.OpenRevocations(signed, authority); {
+		case err != nil:
 			foreign++
-		} else if !v.only && r.isRevokedBy(list) {
+		case !v.only && r.isRevokedBy(list):
 			return errRevokesItself
-		} else if !own.Covers(list) {
+		case !own.Covers(list):
 			if list, err = v.sparingReplicas(list, own, r.config.ForReserve); err == nil {
 				_, _, err = r.revoke(list.Signed)
 			}
