@@ -95,6 +95,7 @@ below](#terms) at hand. Then, for the main ideas in half an hour:
 | [Each part of the consensus node writes only itself](protocol/each-part-writes-only-itself.md) | From 211 methods on one type to 68, with a test as the guard and equal traces as the evidence. |
 | [A reserve bears its group's id, and its clock leads by 30 days](protocol/a-reserve-bears-its-groups-id.md) | Clients already refuse a lower stamp, so they needed no new rule. Formats 6 and 7 never talk, and an upgrade stalls once. |
 | [An entry names its rules, and a link names their fingerprint](protocol/an-entry-names-its-rules.md) | Two builds of format 7 connected, and then applied a large deletion differently. |
+| [The reserve does not retire the old site by itself](protocol/the-reserve-does-not-retire-the-old-site.md) | An old site that returns serves until it has the order to retire, and only a running `keelhaul retire` offers that. |
 
 ## Storage and state
 

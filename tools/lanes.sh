@@ -84,7 +84,7 @@ run_step() {
 	status=$?
 	set -e
 	((status == 0)) || verdict=FAIL
-	printf '%-4s  %-12s %5d s, from %d s\n' $verdict "$step" $((SECONDS - began)) "$began" | tee "$work/$step.verdict"
+	printf '%-4s  %-14s %5d s, from %d s\n' $verdict "$step" $((SECONDS - began)) "$began" | tee "$work/$step.verdict"
 }
 
 # summarize STEP... fails unless each has passed. One that left no verdict has failed.
