@@ -207,10 +207,19 @@ func (b *backupReader) cut(r *pb.MirrorRequest) *pb.Cut {
 	if cut.RevocationsVersion = b.keep(version); cut.Whole || !bytes.Equal(version, r.RevocationsVersion) {
 		cut.Revocations = b.keep(list)
 	}
-	if cut.Summary = b.summary(count); b.host.Time != nil {
-		cut.Time = b.host.Time()
-	}
+	cut.Summary, cut.Time = b.summary(count), b.timeOfRead()
 	return cut
+}
+
+// timeOfRead is the same in each run of a read, since those must agree. A request in the log has none, since replicas must.
+func (b *backupReader) timeOfRead() *pb.AuditLabel {
+	if !b.reading || b.host.Time == nil {
+		return nil
+	}
+	if b.audit.label == nil { // which holds until the next request
+		b.audit.label = b.host.Time()
+	}
+	return b.audit.label
 }
 
 // indexOf returns the index in an encoded response, which begins with its header. It allocates nothing.

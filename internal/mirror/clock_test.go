@@ -13,6 +13,7 @@ import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // A logbook has what a mirror has logged.
@@ -211,5 +212,23 @@ func TestKnownBugTheLastCutOfAnIdleGroupStandsForWritesThatItLacks(t *testing.T)
 			wrong = fmt.Errorf("the cut of %s lacks a write of 5 s before the time that was asked for", Time(moment.Time))
 		}
 		knownbug.Shows(t, wrong)
+	})
+}
+
+func TestTheGroupsTimeMakesNoTwoRunsOfARequestDiffer(t *testing.T) {
+	story(t, 1, func(t *testing.T, s *site) {
+		ticks, request := int64(0), &pb.Request{Op: &pb.Request_Mirror{Mirror: new(pb.MirrorRequest)}}
+		s.machine.Time = func() *pb.AuditLabel { ticks++; return &pb.AuditLabel{Millis: ticks} }
+		timeIn := func(response *pb.Response) int64 {
+			return must(kvapi.UnwrapPiece(must(response, response.Err()).GetMirror().GetPiece())).Cut.GetTime().GetMillis()
+		}
+		if first, second := timeIn(s.do(request)), timeIn(s.do(request)); first == 0 || second <= first {
+			t.Error("two reads have the times", first, second)
+		}
+		wrapped := pb.WrapRequest(request)
+		logged := s.machine.Apply([]kv.Batch{{Data: kvapi.AppendRequest(nil, wrapped)}}, 0).Responses[0][0]
+		if millis := timeIn(must(pb.UnwrapResponse(logged, wrapped))); millis != 0 {
+			t.Error("a request in the log has one replica's time")
+		}
 	})
 }

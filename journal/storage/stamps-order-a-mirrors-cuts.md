@@ -22,5 +22,8 @@
 
 **Wrong guesses.** Seeds found two. We ordered files of one stamp by their times even where their numbers were unique. And we took two cuts of one stamp for an idle spell of 15 s, though the clock had jumped between them.
 
+We also first read the group's clock anew in each run of a request. A replica runs each read twice and compares, so every piece that took over a millisecond was refused as busy, and a mirror stalled for 15 s after a burst.
+The tests' clocks stand still during a call, and only a script for `revert` showed it. `TestTheGroupsTimeMakesNoTwoRunsOfARequestDiffer` now does.
+
 **What is left.** An old image, a wrong clock and an idle group together can make a mingled folder read as damaged. Nothing in the files can show whether an idle group changed in the 10 s after the very last cut. A cut each second would end that, for a write and a sync each second of every idle mirror.
 The seeded test uses real files and tears their ends. It does not drop unsynced writes, as the simulated disk would.
