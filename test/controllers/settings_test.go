@@ -43,3 +43,32 @@ func TestPythonNeedsNoNameForItsClock(t *testing.T) {
 	check(t, os.WriteFile(site+"/sitecustomize.py", []byte("import time\ndel time.CLOCK_BOOTTIME\n"), 0o600))
 	s.drive(append(s.environment("client", s.network.endpoints), "PYTHONPATH="+site), patience).want("get k", "missing")
 }
+
+// The second half of the list is a reserve that is out of reach. The client is driven from each replica in turn.
+func TestAClientTriesBothSitesInTurns(t *testing.T) {
+	play(t, func(s *scene, _ *driver) {
+		if s.language == "go" {
+			s.Skip("it tries several at once")
+		}
+		const site = 4
+		s.put("k", "v")
+		s.network = startRelays(s.T, s.Endpoints()[0], 2*site)
+		c := s.drive(append(s.environment("client", s.network.endpoints), fmt.Sprintf("KEELHAUL_GROUP=%x", s.operator.Group())), patience)
+		home := -1
+		for range site + 1 {
+			stopped, silent := home, map[int]bool{}
+			s.network.passOnly(func(p packet) bool {
+				if p.endpoint >= site {
+					silent[p.endpoint] = true
+				} else if p.isReply && p.endpoint != stopped {
+					home = p.endpoint
+				}
+				return p.endpoint < site && p.endpoint != stopped
+			})
+			c.want("get k", "v")
+			if s.network.passOnly(nil); len(silent) > 1 {
+				s.Fatalf("after endpoint %d it tried %v", stopped, silent)
+			}
+		}
+	})
+}

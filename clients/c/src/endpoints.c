@@ -39,6 +39,15 @@ static void blank_out(char *text, const char *mark) {
         memset(text, ' ', strlen(mark));
 }
 
+/* Takes from the halves of the list in turns. It names one site and then another, which may be silent. */
+static void interleave(char **urls, size_t count) {
+    for (size_t to = 1, from = (count + 1) / 2; from < count; to += 2, from++) {
+        char *url = urls[from];
+        memmove(urls + to + 1, urls + to, (from - to) * sizeof *urls);
+        urls[to] = url;
+    }
+}
+
 bool khi_take_endpoints(kh_client *client, const char *endpoints, char *error) {
     char *copy = strdup(endpoints ? endpoints : ""), *rest;
     if (!copy)
@@ -50,6 +59,7 @@ bool khi_take_endpoints(kh_client *client, const char *endpoints, char *error) {
     for (char *from = copy, *one; ok && (one = strtok_r(from, ", \t\r\n", &rest)); from = NULL)
         ok = take_endpoint(client, one, secure, error);
     free(copy);
+    interleave(client->urls, client->endpoints);
     if (ok && client->endpoints == 0)
         snprintf(error, KH_ERROR_SIZE, "give endpoints, or set KEELHAUL_ENDPOINTS");
     return ok && client->endpoints > 0;

@@ -12,6 +12,15 @@ MAX_FILE = 1 << 16
 SAVE_AGAIN = 60  # seconds after a failure
 
 
+def _round_of(addresses: list[str]) -> list[str]:
+    """Shuffle each half of a list, and take from them in turns. The second half may be a site that is silent."""
+    middle = (len(addresses) + 1) // 2
+    mixed = list(addresses)
+    mixed[::2], mixed[1::2] = (random.sample(half, len(half)) for half in (addresses[:middle], addresses[middle:]))
+    first = random.randrange(len(mixed))
+    return mixed[first:] + mixed[:first]
+
+
 class Roster:
     """Goes round the usual endpoints, and after a round in vain tries the spares in turns with them.
 
@@ -21,7 +30,7 @@ class Roster:
     def __init__(self, given: list[str], given_group: str, file: Path | None) -> None:
         self.group = given_group
         self.checksum = 0  # of the members' list, as the group last sent it
-        self.usual = random.sample(given, len(given))
+        self.usual = _round_of(given)
         self.home = self.usual[0]
         self._given, self._given_group, self._file = given, given_group, file
         self._members: list[str] = []
@@ -73,7 +82,9 @@ class Roster:
 
     def _arrange(self) -> None:
         usual, others = (self._members, self._given) if self._direct else (self._given, self._members)
-        self.usual = sorted(random.sample(usual, len(usual)), key=lambda one: one != self.home)
+        mixed = _round_of(usual)
+        first = mixed.index(self.home) if self.home in mixed else 0
+        self.usual = mixed[first:] + mixed[:first]
         self._spares = [one for one in random.sample(others, len(others)) if one not in usual]
 
     def _text(self, record: bytes) -> bytes:
