@@ -34,6 +34,18 @@ func (m machine) ask(_ context.Context, request *pb.Request) (*pb.Response, erro
 	return m.askAs(0, request)
 }
 
+// askPairByPair makes a step of a restore for each pair, so that the quota is checked after every one.
+func (m machine) askPairByPair(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+	step := request.GetRestore()
+	for page := step.GetPage(); len(page.GetKvs()) > 1; page.Kvs = page.Kvs[1:] {
+		one := &pb.RestoreRequest{Id: step.Id, Step: &pb.RestoreRequest_Page{Page: &pb.Page{Kvs: page.Kvs[:1]}}}
+		if response, err := m.ask(ctx, &pb.Request{Op: &pb.Request_Restore{Restore: one}}); err != nil {
+			return response, err
+		}
+	}
+	return m.ask(ctx, request)
+}
+
 func (m machine) askAs(owner kvapi.Owner, request *pb.Request) (*pb.Response, error) {
 	wrapped := pb.WrapRequest(request)
 	var answer []byte
@@ -115,7 +127,7 @@ func TestFinalPairsRestoreWhatAllDoAndNeedNoMoreQuota(t *testing.T) {
 		}
 		all := func() Pages { return Read(bytes.NewReader(file)) }
 		restore := func(m machine, pages Pages) []string {
-			if _, err := Restore(t.Context(), m.ask, verified.Summary, pages); err != nil {
+			if _, err := Restore(t.Context(), m.askPairByPair, verified.Summary, pages); err != nil {
 				t.Fatal("seed ", seed, ": ", err)
 			}
 			return m.state(t)
@@ -133,7 +145,7 @@ func TestFinalPairsRestoreWhatAllDoAndNeedNoMoreQuota(t *testing.T) {
 		if !slices.Equal(got[:len(got)-1], want[:len(want)-1]) {
 			t.Fatalf("seed %d\n got %v\nwant %v", seed, got, want)
 		}
-		if _, err := Restore(t.Context(), newMachine(exact).ask, verified.Summary, all()); errors.Is(err, pb.Error_ERROR_NO_SPACE) {
+		if _, err := Restore(t.Context(), newMachine(exact).askPairByPair, verified.Summary, all()); errors.Is(err, pb.Error_ERROR_NO_SPACE) {
 			refused++
 		}
 	}

@@ -10,6 +10,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
 
@@ -134,7 +136,7 @@ func (r restorer) run(summary *pb.Summary, pages Pages) (*pb.Epoch, error) {
 		more = response.GetRestore().GetMore()
 	}
 	size := firstStepBytes
-	for page, err := range pages {
+	for page, err := range gathered(pages, &size) {
 		if err != nil {
 			return nil, err
 		}
@@ -185,8 +187,38 @@ func (r restorer) step(step *pb.RestoreRequest) (*pb.Response, error) {
 	return r.ask(r.ctx, &pb.Request{Op: &pb.Request_Restore{Restore: step}})
 }
 
+// gathered joins small pages, since a step costs a round of consensus and a mirror has a page for each cut. It yields
+// once in stepTime even if it has nothing, or a long run of empty pages would let the group give the restore up.
+func gathered(pages Pages, size *int) Pages {
+	return func(yield func(*pb.Page, error) bool) {
+		held, bytes, last := new(pb.Page), 0, time.Now()
+		for page, err := range pages {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			page = &pb.Page{Kvs: page.Kvs, Leases: page.Leases, Producers: page.Producers}
+			bytes += page.SizeVT()
+			due := bytes > *size/2 || time.Since(last) >= stepTime
+			if !due {
+				page = proto.CloneOf(page) // One pair would keep all that was read with it in memory.
+			}
+			held.Kvs, held.Leases, held.Producers = append(held.Kvs, page.Kvs...), append(held.Leases, page.Leases...), append(held.Producers, page.Producers...)
+			if due {
+				if !yield(held, nil) {
+					return
+				}
+				held, bytes, last = new(pb.Page), 0, time.Now()
+			}
+		}
+		if bytes > 0 {
+			yield(held, nil)
+		}
+	}
+}
+
 // parts divides a page's keys, leases and producers into steps of a restore. Their size may change on the way.
-// A page with neither is a step too, or a long run of them would let the group give the restore up.
+// A page with none is a step too.
 func parts(page *pb.Page, size *int) iter.Seq[*pb.Page] {
 	return func(yield func(*pb.Page) bool) {
 		for kvs, leases, producers, more := page.Kvs, page.Leases, page.Producers, true; more; more = len(kvs)+len(leases)+len(producers) > 0 {

@@ -169,3 +169,39 @@ func TestABackupBeginsAgainUntilItsTimeIsUp(t *testing.T) {
 		})
 	}
 }
+
+func TestARestoreOfManySmallPagesTakesFewStepsAndNoLongPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pages = 50_000
+		arrived, steps, last, id := 0, 0, time.Now(), uint32(0)
+		ask := func(_ context.Context, request *pb.Request) (*pb.Response, error) {
+			if step := request.GetRestore(); step != nil {
+				if time.Since(last) > 2*stepTime {
+					t.Error("no step for", time.Since(last))
+				}
+				for _, pair := range step.GetPage().GetKvs() {
+					if arrived++; pair.Version != int64(arrived) {
+						t.Fatal("pair", pair.Version, "came as", arrived)
+					}
+				}
+				steps, last, id = steps+1, time.Now(), step.Id
+			}
+			epochs := []*pb.Epoch{{Restore: &pb.Restore{Id: id, Complete: arrived == 500}}}
+			return &pb.Response{Result: &pb.Response_Epochs{Epochs: &pb.EpochsResponse{Epochs: epochs}}}, nil
+		}
+		_, err := Restore(t.Context(), ask, new(pb.Summary), func(yield func(*pb.Page, error) bool) {
+			for i := range pages {
+				page := new(pb.Page)
+				if number := i - (pages - 501); number > 0 {
+					page.Kvs = []*pb.KeyValue{{Key: fmt.Append(nil, i), Version: int64(number)}}
+				}
+				if time.Sleep(time.Millisecond); !yield(page, nil) {
+					return
+				}
+			}
+		})
+		if err != nil || steps > 60 {
+			t.Errorf("%d steps: %v", steps, err)
+		}
+	})
+}

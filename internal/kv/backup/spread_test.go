@@ -92,8 +92,10 @@ func TestASpreadRestoreFillsEveryLinkAndOutlastsDeadReplicas(t *testing.T) {
 			}
 			began, value := time.Now(), make([]byte, 100_000)
 			_, err := Restore(t.Context(), Spread(lanes[0], lanes), new(pb.Summary), func(yield func(*pb.Page, error) bool) {
-				if c.lagging && !yield(new(pb.Page), nil) {
-					return
+				if c.lagging { // An empty page that comes so late is a step.
+					if time.Sleep(stepTime); !yield(new(pb.Page), nil) {
+						return
+					}
 				}
 				for i := range pages {
 					page := new(pb.Page)
