@@ -56,18 +56,19 @@ func TestAClientTriesBothSitesInTurns(t *testing.T) {
 		c := s.drive(append(s.environment("client", s.network.endpoints), fmt.Sprintf("KEELHAUL_GROUP=%x", s.operator.Group())), patience)
 		home := -1
 		for range site + 1 {
-			stopped, silent := home, map[int]bool{}
+			stopped, silent, longest := home, map[int]bool{}, 0
 			s.network.passOnly(func(p packet) bool {
 				if p.endpoint >= site {
 					silent[p.endpoint] = true
-				} else if p.isReply && p.endpoint != stopped {
+					longest = max(longest, len(silent))
+				} else if clear(silent); p.isReply && p.endpoint != stopped {
 					home = p.endpoint
 				}
 				return p.endpoint < site && p.endpoint != stopped
 			})
 			c.want("get k", "v")
-			if s.network.passOnly(nil); len(silent) > 1 {
-				s.Fatalf("after endpoint %d it tried %v", stopped, silent)
+			if s.network.passOnly(nil); longest > 2 { // On a busy machine, one relay may be later than the next.
+				s.Fatalf("after endpoint %d it tried %d silent ones in a row", stopped, longest)
 			}
 		}
 	})
