@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"cmp"
+
 	"github.com/keelhaul/keelhaul/internal/base/timeline"
 	. "github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
@@ -55,15 +57,37 @@ func (s *landmarks) isNews(env *environment, l *Landmark) bool {
 	return l.Ceiling().Compare(s.latest.Ceiling()) > 0 && env.validLandmark(l)
 }
 
-// learn takes a peer's landmark, if that is the highest.
+// learn takes a peer's landmark, if that is the highest. One that joined the epoch late may not know what it resumed.
 func (s *landmarks) learn(env *environment, l *Landmark) {
 	if s.isNews(env, l) {
-		s.latest = *l
+		s.latest = l.Resuming(cmp.Or(l.Resumed, s.resumedIn(env, l.Seal.Epoch)))
+	} else if l.Resumed != (Place{}) && s.latest.Resumed == (Place{}) && l.Seal.Epoch == s.verified(env).Seal.Epoch && env.validLandmark(l) {
+		s.latest = s.latest.Resuming(l.Resumed)
 	}
 }
 
-func (s *landmarks) renew(env *environment, e *Entry, seal *Seal) {
-	if next := s.latest.Next(e, seal); env.validLandmark(&next) {
+// resumedIn returns what the latest landmark says an epoch resumed, or zero.
+func (s *landmarks) resumedIn(env *environment, epoch uint64) Place {
+	if latest := s.verified(env); latest.Seal.Epoch == epoch {
+		return latest.Resumed
+	}
+	return Place{}
+}
+
+// resumedIn returns the entry from which a roll call opened an epoch, if the chain still shows that. A group's first
+// entry does not count, since such an epoch began with nothing.
+func (l *chainLog) resumedIn(env *environment, epoch uint64) Place {
+	for _, it := range l.chain {
+		if it.Epoch == epoch && it.Reset.RollCall && it.Position > 2 && env.validEntry(&it.Entry) {
+			return Place{Position: it.Position - 1, Hash: it.Prev}
+		}
+	}
+	return Place{}
+}
+
+func (s *landmarks) renew(env *environment, log *chainLog, e *Entry, seal *Seal) {
+	resumed := cmp.Or(s.resumedIn(env, seal.Epoch), log.resumedIn(env, seal.Epoch))
+	if next := s.latest.Next(e, seal).Resuming(resumed); env.validLandmark(&next) {
 		s.latest = next
 		s.keep(env)
 	}
@@ -128,7 +152,7 @@ func (n *Node) renewLandmark() {
 	}
 	led := n.resets.decision == Elect && seal.Ballot == n.mark.promised() && n.neglect.content(&n.leader)
 	if it := n.log.at(seal.Position); it != nil && (led || seal.Epoch >= s.latest.Seal.Epoch) {
-		s.renew(env, &it.Entry, seal)
+		s.renew(env, &n.log, &it.Entry, seal)
 	}
 }
 
@@ -147,7 +171,21 @@ func (n *Node) lastKept() *Entry {
 	case it != nil && it.Certificate.Ballot == lineage.Ballot && it.Position < log.tip().Position && n.env.validEntry(&it.Entry):
 		return &it.Entry
 	}
-	return nil
+	return n.lastResumed()
+}
+
+// lastResumed is lastKept for an epoch that a roll call opened. On old disks that gives up writes too, though it cannot know.
+func (n *Node) lastResumed() *Entry {
+	env, tip := &n.env, n.log.tip()
+	latest := n.landmarks.verified(env)
+	it, epoch := n.log.at(latest.Resumed.Position), latest.Seal.Epoch
+	if epoch <= tip.Epoch || it == nil || it.Hash != latest.Resumed.Hash || it.Position >= tip.Position {
+		return nil
+	}
+	if n.peers.overrule(env, Lineage{Epoch: epoch}) || !env.validEntry(&it.Entry) {
+		return nil
+	}
+	return &it.Entry
 }
 
 func (t *peerTable) anyHasMark(env *environment) bool {

@@ -47,6 +47,9 @@ func (n *Node) foothold() (best Checkpoint, reach Point, found bool) {
 	}
 	if len(states) > 0 && n.lastKept() != nil {
 		since := timeline.Era(n.lastSealedLineage().Epoch)
+		if n.lastKept() == n.lastResumed() {
+			since = n.landmarks.era(&n.env)
+		}
 		states = slices.DeleteFunc(states, func(s AppliedState) bool { return s.Ballot.Era < since })
 	}
 	for _, state := range states {

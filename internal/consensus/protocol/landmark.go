@@ -14,7 +14,15 @@ type Landmark struct {
 	Seal  Seal
 	// Headroom is how far the index may pass the seal's before another landmark must have been kept.
 	Headroom uint64
-	Sum      checksum.Hash
+	// Resumed is the entry from which a roll call opened the epoch, which no lineage names. It is zero if there was none, or it is not known.
+	Resumed Place
+	Sum     checksum.Hash
+}
+
+// Place names an entry whose ballot is not known.
+type Place struct {
+	Position uint64
+	Hash     checksum.Hash
 }
 
 // Headroom begins below what the timeline rises in a second, so a quiet group's next epoch opens on that line.
@@ -48,8 +56,14 @@ func (l *Landmark) Next(e *Entry, s *Seal) Landmark {
 	if s.Epoch == l.Seal.Epoch {
 		next.Headroom = min(max(l.Headroom+s.Index-l.Seal.Index, leastHeadroom), mostHeadroom)
 	}
-	next.Sum = hashOf((*landmarkBody)(&next))
-	return next
+	return next.Resuming(Place{})
+}
+
+// Resuming returns the landmark with that entry as the one from which its epoch went on.
+func (l Landmark) Resuming(from Place) Landmark {
+	l.Resumed = from
+	l.Sum = hashOf((*landmarkBody)(&l))
+	return l
 }
 
 // Sound reports whether a majority of this group has sealed the landmark's entry, and nothing in it has changed.
@@ -74,7 +88,18 @@ type landmarkBody Landmark
 func (l *landmarkBody) code(c *coder) {
 	l.Entry.code(c)
 	l.Seal.code(c)
-	number(c, &l.Headroom)
+	// Up to format 7 the headroom came at once, and was never zero.
+	plain := l.Headroom
+	if l.Resumed != (Place{}) {
+		plain = 0
+	}
+	if number(c, &plain); plain == 0 {
+		number(c, &l.Resumed.Position)
+		c.hash(&l.Resumed.Hash)
+		number(c, &l.Headroom)
+	} else if c.reading {
+		l.Headroom, l.Resumed = plain, Place{}
+	}
 }
 
 func (l *Landmark) code(c *coder) {
