@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
 )
 
 // slowly gives a rig a clock by which each unit of work takes some time.
