@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/format"
 	"github.com/keelhaul/keelhaul/internal/base/timeline"
 	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
@@ -197,6 +198,12 @@ func (a *auditor) set(r *pb.AuditSetRequest) *pb.AuditTrails {
 	case !r.Disable:
 		if t.KeepMillis, t.MaxBytes = min(r.KeepMillis, maxKeepMillis), r.MaxBytes; t.Disabled {
 			a.append(t, nil, between(pb.AuditKind_AUDIT_KIND_UNAUDITED, t.LastMillis, a.label.Latest()))
+			if overtaken := a.label.Index != 0 && a.label.Index < uint64(a.meta.index); overtaken && a.rules >= format.Rules8 {
+				if t.UnsureIndex == 0 {
+					t.UnsureMillis = a.label.Earliest()
+				}
+				t.UnsureIndex = uint64(a.meta.index) // see closeGap
+			}
 		}
 		a.turn(t, pb.AuditKind_AUDIT_KIND_ENABLE)
 	case !t.Disabled:

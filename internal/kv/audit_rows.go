@@ -115,6 +115,9 @@ func (a *auditor) read(r *pb.AuditRequest) *pb.AuditResponse {
 		response.Records = append(response.Records, a.decode(row))
 		return a.reserve(int(row.cost))
 	})
+	if response.Cursor == 0 && t.UnsureIndex != 0 && inTime(t.UnsureMillis, pb.EndOfTime) {
+		response.Records = append(response.Records, between(pb.AuditKind_AUDIT_KIND_UNAUDITED, t.UnsureMillis, pb.EndOfTime))
+	}
 	if response.Cursor == 0 && t.Disabled && inTime(t.LastMillis, pb.EndOfTime) {
 		response.Records = append(response.Records, between(pb.AuditKind_AUDIT_KIND_UNAUDITED, t.LastMillis, pb.EndOfTime))
 	}

@@ -47,6 +47,9 @@ func (a *auditor) appendVote(data []byte, seat int) []byte {
 	now := label.Earliest()
 	needed := votes[seat] > now+voteSlack
 	for _, t := range a.trails().Trails {
+		if t.UnsureIndex != 0 {
+			needed, label.Index = true, uint64(a.meta.index)
+		}
 		a.each(t, 0, func(oldest auditRow) bool {
 			due := oldest.due(t)
 			needed = needed || t.Bytes > t.MaxBytes || due <= now && (votes[seat] < due || due <= agreed)
@@ -59,6 +62,15 @@ func (a *auditor) appendVote(data []byte, seat int) []byte {
 	return ByOperator.Append(data, WithLabel(nil, label))
 }
 
+// closeGap ends the time of the writes that overtook a trail's start, at a vote that was timed after they had applied.
+// An index that is corrupt, and too high, takes the next vote that has one.
+func (a *auditor) closeGap(t *pb.AuditTrail) {
+	if t.UnsureIndex != 0 && a.label.Index != 0 && (a.label.Index >= t.UnsureIndex || t.UnsureIndex > uint64(a.meta.index)) {
+		a.append(t, nil, between(pb.AuditKind_AUDIT_KIND_UNAUDITED, t.UnsureMillis, a.label.Latest()))
+		t.UnsureIndex, t.UnsureMillis = 0, 0
+	}
+}
+
 func (a *auditor) countVote(seat int) {
 	if a.label == nil || !a.isMember(seat) || len(a.trails().Trails) == 0 {
 		return
@@ -68,7 +80,7 @@ func (a *auditor) countVote(seat int) {
 	_, agreed := a.votes()
 	a.aside(maxTrails, func() {
 		for _, t := range a.loaded.Trails {
-			if a.store.Work() < a.limits.sliceWork() {
+			if a.closeGap(t); a.store.Work() < a.limits.sliceWork() {
 				a.trim(t, agreed)
 			}
 		}

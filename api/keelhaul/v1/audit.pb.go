@@ -661,7 +661,11 @@ type AuditTrail struct {
 	// The last request that it recorded is not from before this time.
 	LastMillis int64 `protobuf:"varint,8,opt,name=last_millis,json=lastMillis,proto3" json:"last_millis,omitempty"`
 	// That time had come by this index.
-	LastIndex     uint64 `protobuf:"varint,9,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastIndex uint64 `protobuf:"varint,9,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// Writes up to this index overtook the request that enabled it, which was timed at unsure_millis. They have no records,
+	// and no gap has their time yet.
+	UnsureIndex   uint64 `protobuf:"varint,10,opt,name=unsure_index,json=unsureIndex,proto3" json:"unsure_index,omitempty"`
+	UnsureMillis  int64  `protobuf:"varint,11,opt,name=unsure_millis,json=unsureMillis,proto3" json:"unsure_millis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -759,6 +763,20 @@ func (x *AuditTrail) GetLastIndex() uint64 {
 	return 0
 }
 
+func (x *AuditTrail) GetUnsureIndex() uint64 {
+	if x != nil {
+		return x.UnsureIndex
+	}
+	return 0
+}
+
+func (x *AuditTrail) GetUnsureMillis() int64 {
+	if x != nil {
+		return x.UnsureMillis
+	}
+	return 0
+}
+
 var File_keelhaul_v1_audit_proto protoreflect.FileDescriptor
 
 const file_keelhaul_v1_audit_proto_rawDesc = "" +
@@ -804,7 +822,7 @@ const file_keelhaul_v1_audit_proto_rawDesc = "" +
 	"\x10AuditListRequest\"T\n" +
 	"\vAuditTrails\x12/\n" +
 	"\x06trails\x18\x01 \x03(\v2\x17.keelhaul.v1.AuditTrailR\x06trails\x12\x14\n" +
-	"\x05votes\x18\x02 \x03(\x03R\x05votes\"\x97\x02\n" +
+	"\x05votes\x18\x02 \x03(\x03R\x05votes\"\xdf\x02\n" +
 	"\n" +
 	"AuditTrail\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x1f\n" +
@@ -818,7 +836,10 @@ const file_keelhaul_v1_audit_proto_rawDesc = "" +
 	"\vlast_millis\x18\b \x01(\x03R\n" +
 	"lastMillis\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\t \x01(\x04R\tlastIndex*\xf4\x01\n" +
+	"last_index\x18\t \x01(\x04R\tlastIndex\x12!\n" +
+	"\funsure_index\x18\n" +
+	" \x01(\x04R\vunsureIndex\x12#\n" +
+	"\runsure_millis\x18\v \x01(\x03R\funsureMillis*\xf4\x01\n" +
 	"\tAuditKind\x12\x12\n" +
 	"\x0eAUDIT_KIND_PUT\x10\x00\x12\x15\n" +
 	"\x11AUDIT_KIND_DELETE\x10\x01\x12\x15\n" +
