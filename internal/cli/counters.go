@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/kv/backup"
 )
@@ -30,8 +31,8 @@ func (n possibleCounters) guard(key string) (client.Condition, bool) {
 	return client.Modified(client.Key(key), client.Equal, modified), found
 }
 
-// check fails unless they may go back to a moment that had these producers. It must be called after they were read.
-func (n possibleCounters) check(r *run, then backup.Producers) error {
+// check fails unless they may go back to a moment that had this state. It must be called after they were read.
+func (n possibleCounters) check(r *run, then *backup.Verified) error {
 	if len(n) == 0 {
 		return nil
 	}
@@ -46,24 +47,28 @@ counters, or restore the whole backup. If no producer adds to these keys, as wit
 }
 
 // movedProducer describes one that is not as it was, if there is any.
-func (r *run) movedProducer(then backup.Producers) (string, error) {
-	listed, err := r.Do(r.ctx, client.ListProducers())
+func (r *run) movedProducer(then *backup.Verified) (string, error) {
+	response, err := r.Ask(r.ctx, &pb.Request{Op: &pb.Request_ProducerList{ProducerList: new(pb.ProducerListRequest)}})
 	if err != nil {
 		return "", err
 	}
-	unseen := maps.Clone(then.Sequences)
-	for _, p := range listed.Producers {
-		if was := unseen[p.Name]; p.Sequence != was {
+	listed := response.GetProducerList()
+	unseen := maps.Clone(then.Produced.Sequences)
+	for _, p := range listed.GetProducers() {
+		if was := unseen[string(p.Name)]; p.Sequence != was {
 			return fmt.Sprintf("the producer %s has gone from sequence %d to %d", show(p.Name), was, p.Sequence), nil
 		}
-		delete(unseen, p.Name)
+		delete(unseen, string(p.Name))
 	}
 	if len(unseen) > 0 {
 		return fmt.Sprintf("the producer %s is not in this group, or is another client's", show(slices.Min(slices.Collect(maps.Keys(unseen))))), nil
 	}
+	if listed.GetRetiredAt() > then.Index {
+		return "a producer has been retired since", nil
+	}
 	// A client with limited rights is shown only its own producers, but the size of all.
 	state, err := r.state()
-	if err == nil && state.GetStatus().GetProducerBytes() != then.Bytes {
+	if err == nil && state.GetStatus().GetProducerBytes() != then.Produced.Bytes {
 		return "the group has other producers than it had", nil
 	}
 	return "", err

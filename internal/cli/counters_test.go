@@ -39,6 +39,16 @@ func TestACounterDoesNotGoBackWithoutItsProducers(t *testing.T) {
 	expect(t, "get meter/ --prefix", "meter/8\t10")
 }
 
+func TestACounterDoesNotGoBackAfterItsProducerHasComeAndGone(t *testing.T) {
+	startGroup(t)
+	t.Chdir(t.TempDir())
+	for _, line := range []string{"put meter/7 50", "backup early", "add meter/7 10 --producer batch --sequence 1", "producer retire batch", "backup late", "put meter/7 0"} {
+		expect(t, line, "[^e].*")
+	}
+	expect(t, "restore early --prefix meter/ --replace", "error: nothing was changed.* a producer has been retired since.*")
+	expect(t, "restore late --prefix meter/ --replace", "created 0 keys, changed 1 and deleted 0")
+}
+
 // counting has a reading added just before the first transaction.
 type counting struct {
 	backend.Backend

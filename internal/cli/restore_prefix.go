@@ -71,7 +71,7 @@ func (p prefixRestore) run(r *run, pages backup.Pages, verified *backup.Verified
 	if counts[actionLeave] > 0 {
 		left = fmt.Sprintf("\nbut %d keys with a lease are not restored", counts[actionLeave])
 	}
-	switch err := counters.check(r, verified.Produced); {
+	switch err := counters.check(r, verified); {
 	case err != nil:
 		return err
 	case p.dryRun:

@@ -92,7 +92,7 @@ func (v *reversion) revert() error {
 		return err
 	}
 	v.warn("from %v until %v", v.to, v.until)
-	produced, err := v.read()
+	then, err := v.read()
 	if err != nil {
 		return err
 	}
@@ -100,7 +100,7 @@ func (v *reversion) revert() error {
 	if err == nil && v.nearAnEnd > 0 {
 		err = fmt.Errorf("nothing was changed, since the mirror cannot tell on which side of the times %d keys changed\n%s", v.nearAnEnd, v.choices())
 	} else if err == nil {
-		err = counters.check(v.run, produced)
+		err = counters.check(v.run, then)
 	}
 	if err != nil {
 		return err
@@ -133,21 +133,21 @@ func (v *reversion) revert() error {
 	return err
 }
 
-// read returns the producers as they were at --to.
-func (v *reversion) read() (produced backup.Producers, err error) {
-	if v.before, produced, err = v.readCut(v.to.cut); err != nil {
-		return produced, err
+// read returns what the cut of --to holds besides keys.
+func (v *reversion) read() (then *backup.Verified, err error) {
+	if v.before, then, err = v.readCut(v.to.cut); err != nil {
+		return nil, err
 	}
 	if v.until.cut != nil {
 		if v.after, _, err = v.readCut(v.until.cut); err != nil {
-			return produced, err
+			return nil, err
 		}
 	}
 	v.nearTo = touches{keys: map[string]touch{}, reached: v.to.low, last: v.to.high.Index}
 	if err := v.trace(&v.nearTo, v.to.cut); err != nil {
-		return produced, err
+		return nil, err
 	} else if v.nearTo.broken {
-		return produced, fmt.Errorf("nothing was changed, since the mirror has a gap at --to, after its cut of %s\nTo go back to that cut, give %s",
+		return nil, fmt.Errorf("nothing was changed, since the mirror has a gap at --to, after its cut of %s\nTo go back to that cut, give %s",
 			mirror.Time(v.to.cut.Time), flagsFor(v.to.low, v.until.low))
 	}
 	v.now = map[string]client.Entry{}
@@ -156,24 +156,24 @@ func (v *reversion) read() (produced backup.Producers, err error) {
 		return nil
 	})
 	if err != nil {
-		return produced, err
+		return nil, err
 	}
 	if len(v.before)+len(v.after)+len(v.now)+len(v.nearTo.keys) == 0 {
-		return produced, fmt.Errorf("no key begins with %q, in the mirror or in the group; a prefix is plain text, and not a pattern", v.prefix)
+		return nil, fmt.Errorf("no key begins with %q, in the mirror or in the group; a prefix is plain text, and not a pattern", v.prefix)
 	}
 	v.late = touches{keys: map[string]touch{}, reached: v.until.low, last: endless, onlyDeletions: true}
-	return produced, v.trace(&v.late, cmp.Or(v.until.cut, v.to.cut))
+	return then, v.trace(&v.late, cmp.Or(v.until.cut, v.to.cut))
 }
 
-func (v *reversion) readCut(cut *mirror.Moment) (_ map[string]client.Entry, none backup.Producers, _ error) {
+func (v *reversion) readCut(cut *mirror.Moment) (map[string]client.Entry, *backup.Verified, error) {
 	verified, err := interruptibly(v.ctx, func() (*backup.Verified, error) { return cut.Verify(v.from.identities) })
 	if err != nil {
-		return nil, none, err
+		return nil, nil, err
 	}
 	keys, prefix := map[string]client.Entry{}, []byte(v.prefix)
 	for page, err := range verified.Final(cut.Pages(v.from.identities)) {
 		if err = cmp.Or(err, v.ctx.Err()); err != nil {
-			return nil, none, err
+			return nil, nil, err
 		}
 		for _, kv := range page.Kvs {
 			if bytes.HasPrefix(kv.Key, prefix) {
@@ -181,7 +181,7 @@ func (v *reversion) readCut(cut *mirror.Moment) (_ map[string]client.Entry, none
 			}
 		}
 	}
-	return keys, verified.Produced, nil
+	return keys, verified, nil
 }
 
 // plan lists every key that has or may have changed between the ends, and returns those that can be put back.

@@ -2,9 +2,11 @@ package kv
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/format"
 	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
@@ -104,6 +106,8 @@ func (k *producerKeeper) list(name []byte) *pb.ProducerListResponse {
 	response, rows := new(pb.ProducerListResponse), producers.all()
 	if len(name) > 0 {
 		rows = producers.between(name, nil)
+	} else if row, found := k.store.Get(k.key(retirement, nil)); found {
+		response.RetiredAt = uint64(lastNumber(row))
 	}
 	k.each(rows, func(p *pb.SavedProducer) bool {
 		if k.client.Sees(Owner(p.Owner)) {
@@ -127,6 +131,9 @@ func (k *producerKeeper) retire(name []byte) *pb.ProducerRetireResponse {
 	default:
 		k.count(p, -1)
 		k.store.Delete(k.key(producers, name))
+		if k.rules >= format.Rules8 { // Nothing else would show that it has written since a backup.
+			k.store.Put(k.key(retirement, nil), binary.BigEndian.AppendUint64(nil, uint64(k.meta.index)))
+		}
 	}
 	return &pb.ProducerRetireResponse{Found: p != nil}
 }

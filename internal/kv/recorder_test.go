@@ -78,6 +78,7 @@ func recordLog(t *testing.T, rules format.Rules) *recording {
 	c.leasesOfNames()
 	c.claimByHand()
 	c.endings()
+	c.voteFor(c.tx.meta.settings) // which closes the gap of a trail whose start was overtaken
 	c.members.Manifest, c.members.Seats = 1, 0b10_0000_0011
 	c.add(step{Opens: new(c.members)})
 	c.rations()
@@ -92,6 +93,8 @@ func recordLog(t *testing.T, rules format.Rules) *recording {
 	c.reset(Reset{Lossy: true, Kept: c.Index() - 3})
 	c.mingle(20)
 	c.write(0, disable("k1", false), disable("big/1", true))
+	c.write(0, put("overtakes", ""), enable("k1"))
+	c.voteFor(Settings{})
 	return &c.recording
 }
 
@@ -126,7 +129,7 @@ func (c *recorder) batch(owner Owner, list ...any) (batch Batch) {
 	for _, op := range list {
 		request := encoded(op)
 		if c.millis += 1000; len(list) < 8 || c.IntN(8) > 0 {
-			request = WithLabel(request, &pb.AuditLabel{Millis: c.millis, Name: text("ann")})
+			request = WithLabel(request, &pb.AuditLabel{Millis: c.millis, Name: text("ann"), Index: uint64(max(c.tx.meta.index-c.Int64N(3), 0))})
 		}
 		batch.Data = owner.AppendRequest(batch.Data, request)
 	}

@@ -30,6 +30,7 @@ const (
 	buckets        table = 'r' // epoch, session, bucket: responses; or epoch, session, -1, sequence, offset: a piece of one
 	sessions       table = 's' // epoch, owner, session: a session
 	producerShares table = 't' // owner: the bytes of its producers
+	retirement     table = 'u' // nothing: the index at which a producer was last retired
 	revocations    table = 'v' // nothing: a hash, and the signed list
 	proposals      table = 'w' // seat: the settings that it votes for
 	restoration    table = 'x' // nothing: a pb.Restore, while one is under way

@@ -162,7 +162,9 @@ func (x *ProducerListRequest) GetName() []byte {
 type ProducerListResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the order of their names.
-	Producers     []*Producer `protobuf:"bytes,1,rep,name=producers,proto3" json:"producers,omitempty"`
+	Producers []*Producer `protobuf:"bytes,1,rep,name=producers,proto3" json:"producers,omitempty"`
+	// The group's index when any producer was last retired, or 0.
+	RetiredAt     uint64 `protobuf:"varint,2,opt,name=retired_at,json=retiredAt,proto3" json:"retired_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -202,6 +204,13 @@ func (x *ProducerListResponse) GetProducers() []*Producer {
 		return x.Producers
 	}
 	return nil
+}
+
+func (x *ProducerListResponse) GetRetiredAt() uint64 {
+	if x != nil {
+		return x.RetiredAt
+	}
+	return 0
 }
 
 // ProducerRetireRequest forgets a producer, and frees its name. A copy of one of its
@@ -387,9 +396,11 @@ const file_keelhaul_v1_producers_proto_rawDesc = "" +
 	"\x06fenced\x18\x04 \x01(\bR\x06fenced\x12\x1a\n" +
 	"\breleased\x18\x05 \x03(\fR\breleased\")\n" +
 	"\x13ProducerListRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\fR\x04name\"K\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\"j\n" +
 	"\x14ProducerListResponse\x123\n" +
-	"\tproducers\x18\x01 \x03(\v2\x15.keelhaul.v1.ProducerR\tproducers\"+\n" +
+	"\tproducers\x18\x01 \x03(\v2\x15.keelhaul.v1.ProducerR\tproducers\x12\x1d\n" +
+	"\n" +
+	"retired_at\x18\x02 \x01(\x04R\tretiredAt\"+\n" +
 	"\x15ProducerRetireRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\".\n" +
 	"\x16ProducerRetireResponse\x12\x14\n" +

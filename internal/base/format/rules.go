@@ -16,6 +16,7 @@ const (
 	Rules7 Rules = 7
 	// Rules8 never ration an entry for history that cannot be trimmed, and give each slice room for one key. A deletion in slices counts
 	// whole against the quota, a lease is revoked only once, and a salvage that has lost the totals assumes that there were endings.
+	// A producer's retirement leaves a row, a trail whose start was overtaken has a gap, and a waiting reserve takes the settings of trails.
 	Rules8 Rules = 8
 
 	// Current are the rules of the entries that this program makes.
@@ -26,7 +27,7 @@ const (
 func (r Rules) Known() bool { return r == Unsliced || Rules7 <= r && r <= Current }
 
 // Fingerprint is a hash of what the current rules make of a recorded log: see recorded_test.go in package kv, which checks it.
-const Fingerprint = "26c57a4a"
+const Fingerprint = "e783c3ca"
 
 // Link returns the name by which replicas open a link on a lane. Builds that would apply an entry differently never agree on it.
 func Link(lane string) string { return fmt.Sprintf("keelhaul/%d-%s/%s", Wire, Fingerprint, lane) }

@@ -1,0 +1,13 @@
+# A retired producer escaped the guard of counters
+
+2027-01-10
+
+**How it showed.** A tester of the operator's tools had a producer begin after a backup, add to a counter, and retire, as a batch job would. `restore --prefix` and `revert` then put the counter back without `--not-counters`, and its readings were gone.
+
+**Cause.** The commands compared the producers then with those now, and one that came and went is in neither list.
+
+**Fix.** The group keeps the index at which a producer was last retired, in a row of its own, and gives it with the list. The commands refuse if that is after the backup or the cut.
+
+**Test.** `TestACounterDoesNotGoBackAfterItsProducerHasComeAndGone`.
+
+**Cost.** The row is part of format 8. A retirement from before the upgrade is not known.
