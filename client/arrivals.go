@@ -22,6 +22,8 @@ type arrivals struct {
 	// unless it has fallen since.
 	partial, mark int
 	grew          time.Time
+	// relayed is when a gateway last said that a large message was crossing its own link.
+	relayed time.Time
 }
 
 const (
@@ -52,11 +54,17 @@ func (a *arrivals) whole(size int) {
 	a.mark = min(a.mark, a.partial)
 }
 
+func (a *arrivals) relay(now time.Time) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.relayed = now
+}
+
 // underWay reports whether a large message is arriving.
 func (a *arrivals) underWay(now time.Time) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return a.partial >= stepBytes && now.Sub(a.grew) < stepTime
+	return a.partial >= stepBytes && now.Sub(a.grew) < stepTime || now.Sub(a.relayed) < stepTime
 }
 
 // within reports whether any byte has come lately.

@@ -87,6 +87,10 @@ func (c *Client) receiveAll(message *pb.Replies, seal []byte, from *connection) 
 	now, replies := time.Now(), message.Replies
 	c.mutex.Lock()
 	defer c.unlock()
+	if message.Crossing {
+		from.arrivals.relay(now)
+		return
+	}
 	from.waiting = len(replies) == 0
 	if c.hedge.groupWaiting = from.waiting; from.waiting {
 		return

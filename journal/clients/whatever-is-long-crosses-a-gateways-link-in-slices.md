@@ -51,4 +51,4 @@ That is three replicas and 2,000 controllers under TLS. The later program has th
 In the run with 95 ms the load's own generator was up to 34 ms late. A transfer of over 8 KiB after ten quiet seconds now takes a round trip for each doubling, as TCP's does.
 
 **What is left.** If a link suddenly becomes far thinner, short calls wait once behind the window that is on its way. A transfer begins again after a move. All of a gateway's watches share one reader of history, so they wait for each other's pages. The marks of over 8,192 watches are one message of 64 KiB.
-A client hears nothing of a long reply until it is whole, but for the state of a watch over HTTP.
+A stock client hears nothing of a long reply until it is whole. A tester then found [two faults that the slices had brought or left](../bugs/a-long-write-outlived-its-client.md).

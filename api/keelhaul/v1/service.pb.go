@@ -337,7 +337,9 @@ type Replies struct {
 	Repairing bool `protobuf:"varint,3,opt,name=repairing,proto3" json:"repairing,omitempty"`
 	// The group's voters, if its members have ever changed. A stream has them with its
 	// first answers, and again after each change.
-	Voters        []*Member `protobuf:"bytes,6,rep,name=voters,proto3" json:"voters,omitempty"`
+	Voters []*Member `protobuf:"bytes,6,rep,name=voters,proto3" json:"voters,omitempty"`
+	// In a message with no replies: a long call is still crossing this gateway's link. It comes twice a second.
+	Crossing      bool `protobuf:"varint,7,opt,name=crossing,proto3" json:"crossing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -398,6 +400,13 @@ func (x *Replies) GetVoters() []*Member {
 		return x.Voters
 	}
 	return nil
+}
+
+func (x *Replies) GetCrossing() bool {
+	if x != nil {
+		return x.Crossing
+	}
+	return false
 }
 
 type PresentRequest struct {
@@ -935,12 +944,13 @@ const file_keelhaul_v1_service_proto_rawDesc = "" +
 	"\x06voters\x18\b \x03(\v2\x13.keelhaul.v1.MemberR\x06voters\x12\x1e\n" +
 	"\n" +
 	"overloaded\x18\t \x01(\bR\n" +
-	"overloaded\"\x96\x01\n" +
+	"overloaded\"\xb2\x01\n" +
 	"\aReplies\x12,\n" +
 	"\areplies\x18\x01 \x03(\v2\x12.keelhaul.v1.ReplyR\areplies\x12\x12\n" +
 	"\x04seal\x18\x02 \x01(\fR\x04seal\x12\x1c\n" +
 	"\trepairing\x18\x03 \x01(\bR\trepairing\x12+\n" +
-	"\x06voters\x18\x06 \x03(\v2\x13.keelhaul.v1.MemberR\x06voters\"$\n" +
+	"\x06voters\x18\x06 \x03(\v2\x13.keelhaul.v1.MemberR\x06voters\x12\x1a\n" +
+	"\bcrossing\x18\a \x01(\bR\bcrossing\"$\n" +
 	"\x0ePresentRequest\x12\x12\n" +
 	"\x04seal\x18\x01 \x01(\fR\x04seal\"\x11\n" +
 	"\x0fPresentResponse\"b\n" +

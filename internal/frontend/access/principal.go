@@ -73,7 +73,8 @@ func (c *Caller) join(name string) {
 	}
 	c.principal.Store(joined)
 	ctl.giants.note(c)
-	c.client.Store(&backend.Client{Name: name, Source: c.source})
+	line, _ := c.conn.(backend.Line) // It is nil where the system cannot tell.
+	c.client.Store(&backend.Client{Name: name, Source: c.source, Line: line})
 }
 
 // CountRequest tells [Caller.Top] of a request that is not submitted.

@@ -29,6 +29,8 @@ const (
 	groupDigestHeader = "Keelhaul-Group-Digest"
 	// knownHeader guards nothing, so it does not bear the name for which an earlier replica would refuse it.
 	knownHeader = "Members-Known"
+	// Nor does lifeHeader. It asks for interim replies while the call crosses a gateway's link.
+	lifeHeader = "Show-Life"
 
 	// maxBodyBytes allows for the largest write in base64, or as text in which every character is escaped by a backslash.
 	maxBodyBytes = 4 << 20
@@ -58,6 +60,8 @@ type call struct {
 	known   uint32
 	follows bool
 
+	// showsLife is set while the client takes interim replies.
+	showsLife bool
 	// header is that of the latest response.
 	header *pb.Header
 	size   int
@@ -157,6 +161,8 @@ func (c *call) readHeaders(h http.Header) error {
 	if wanted := h.Get(groupDigestHeader); wanted != "" && wanted != digestField([]byte(group))[0] {
 		return errOtherGroup
 	}
+	_, distant := c.backend.(backend.Distant)
+	c.showsLife = distant && h.Get(lifeHeader) != ""
 	if text := h.Get(knownHeader); text != "" {
 		known, _ := strconv.ParseUint(text, 16, 32) // Any wrong one brings the client the list.
 		c.known, c.follows = uint32(known), true
@@ -238,6 +244,13 @@ func (c *call) ask(request *pb.Request) (*pb.Response, error) {
 }
 
 func (c *call) exchange(x *access.Exchange) (*pb.Response, error) {
+	if c.showsLife {
+		x.Meanwhile = func() {
+			if access.From(c.ctx).Crossing() {
+				c.writer.WriteHeader(http.StatusContinue)
+			}
+		}
+	}
 	if err := x.Run(c.ctx, &c.group); err != nil {
 		return nil, err
 	}

@@ -91,6 +91,7 @@ func watchKeys(c *call) (members, error) {
 	if err := cmp.Or(c.askNothing(), c.vouch()); err != nil {
 		return nil, err
 	}
+	c.showsLife = false // Its lines do that.
 	jsoncall.BeginLines(c.writer, "application/x-ndjson")
 	if err := f.run(); err != nil {
 		_ = f.send("error", 0, failureOf(err, false).members) // The client may have gone.
@@ -150,7 +151,9 @@ func (f *feed) sendState() error {
 	for more := true; more && err == nil; {
 		var response *pb.Response
 		page := x
-		page.Meanwhile = f.showLife
+		if _, distant := f.backend.(backend.Distant); distant {
+			page.Meanwhile = f.showLife
+		}
 		if response, err = f.exchange(page); err != nil {
 			return err
 		}

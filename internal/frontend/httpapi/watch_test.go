@@ -2,6 +2,10 @@ package httpapi
 
 import (
 	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -9,6 +13,7 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/watch"
 )
@@ -40,7 +45,37 @@ func (l thinLink) Submit(request backend.Request, done func(backend.Reply, error
 	if opened, _ := pb.UnwrapRequest(request.Wrapped); opened.GetRange() != nil {
 		crossing = 5 * time.Second
 	}
+	for at := time.Duration(0); at < crossing; at += 100 * time.Millisecond {
+		time.AfterFunc(at, func() { request.Client.NoteProgress(time.Now()) })
+	}
 	time.AfterFunc(crossing, func() { l.Backend.Submit(request, done) })
+}
+
+// interim counts the replies that come before the real one.
+type interim struct {
+	*httptest.ResponseRecorder
+	count int
+}
+
+func (w *interim) WriteHeader(status int) {
+	if status == http.StatusContinue {
+		w.count++
+	} else {
+		w.ResponseRecorder.WriteHeader(status)
+	}
+}
+
+func TestACallThatCrossesAGatewaysLinkShowsLifeIfAsked(t *testing.T) {
+	play(t, func(s *scene) {
+		s.Service = New(thinLink{s.group}, s.broker)
+		s.connection.Caller = access.New(access.Config{}).Enter(io.NopCloser(nil), new(net.TCPAddr), 0)
+		for asked, want := range map[string]int{"": 0, "1": 12} {
+			w := &interim{ResponseRecorder: httptest.NewRecorder()}
+			if s.serve(s.Context(), w, "get", strings.NewReader(`{"key":"k"}`), lifeHeader, asked); w.Code != http.StatusOK || w.count != want {
+				s.Errorf("asked with %q, it sent %d and then %d", asked, w.count, w.Code)
+			}
+		}
+	})
 }
 
 func TestAWatchIsNotSilentWhileItsStateCrossesAGatewaysLink(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -40,15 +41,18 @@ type socket struct {
 	reading, queued atomic.Bool
 }
 
-// closer lets a handshake that waits for a turn notice that the access controller has evicted it.
-type closer struct {
-	conn   net.Conn
+// line is what the access controller has of a connection.
+type line struct {
+	conn *poll.Conn
+	// notify lets a handshake that waits for a turn notice that it has been evicted.
 	notify context.CancelFunc
+	// calm is nil, or ends the probes that Silence has begun.
+	calm *time.Timer
 }
 
-func (c closer) Close() error {
-	c.notify()
-	return c.conn.Close()
+func (l *line) Close() error {
+	l.notify()
+	return l.conn.Close()
 }
 
 func (l *Listener) enter(conn net.Conn) *socket {
@@ -58,7 +62,7 @@ func (l *Listener) enter(conn net.Conn) *socket {
 	}
 	polled := poll.Wrap(conn)
 	open, notify := context.WithCancel(context.Background())
-	caller := l.controller.Arrive(closer{polled, notify}, conn.RemoteAddr(), cost)
+	caller := l.controller.Arrive(&line{conn: polled, notify: notify}, conn.RemoteAddr(), cost)
 	s := &socket{Conn: polled, open: open}
 	s.address.Addr, s.address.Caller = conn.LocalAddr(), caller
 	return s

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/rpc"
 )
@@ -55,6 +56,10 @@ type stream struct {
 	waiting     *time.Timer
 	notifyAfter time.Duration
 	overdue     atomic.Bool
+	// At a gateway, meanwhile sets lookDue at intervals while calls are in flight. It is running if looking is set.
+	meanwhile *time.Timer
+	looking   bool
+	lookDue   atomic.Bool
 	// presented are the client's seals, and seenIndex came with them.
 	presented [][]byte
 	seenIndex int64
@@ -139,6 +144,7 @@ func (s *stream) Step() {
 	if s.overdue.Swap(false) && !s.call.Backlogged() {
 		s.call.Send(&pb.Replies{}, nil)
 	}
+	s.showLife()
 	if end := s.call.Ended(); end != nil && s.idle() {
 		if s.close(); end == io.EOF {
 			s.call.Finish(nil)
@@ -146,6 +152,29 @@ func (s *stream) Step() {
 			s.call.Finish(s.service.unavailable(end))
 		}
 	}
+}
+
+// showLife tells the client while a call of its is crossing a gateway's link.
+func (s *stream) showLife() {
+	if _, distant := s.service.backend.(backend.Distant); !distant {
+		return
+	}
+	if s.lookDue.Swap(false) {
+		if s.looking = false; s.call.Caller().Crossing() && !s.call.Backlogged() {
+			s.call.Send(&pb.Replies{Crossing: true}, nil)
+		}
+	}
+	if s.looking || s.idle() {
+		return
+	}
+	if s.looking = true; s.meanwhile != nil {
+		s.meanwhile.Reset(access.MeanwhileInterval)
+		return
+	}
+	s.meanwhile = time.AfterFunc(access.MeanwhileInterval, func() {
+		s.lookDue.Store(true)
+		s.call.Wake()
+	})
 }
 
 func (s *stream) idle() bool {

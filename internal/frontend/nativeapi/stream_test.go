@@ -1,11 +1,13 @@
 package nativeapi
 
 import (
+	"context"
 	"net"
 	"runtime"
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/net/http2"
 	"google.golang.org/protobuf/proto"
@@ -78,5 +80,45 @@ func TestLongMessageGivesWayBeforeItsLastCall(t *testing.T) {
 	client.Send(1, wiretest.Message(must(proto.Marshal(&pb.Calls{Calls: slices.Repeat([]*pb.Call{{Wrapped: add}}, length)}))), false)
 	if wiretest.Await(client, func(*http2.DataFrame) bool { return true }) == nil {
 		t.Error("the message kept the loop")
+	}
+}
+
+// thinLink is a gateway's backend, whose calls cross until it is told that they have.
+type thinLink struct {
+	backend.Backend
+	crossed chan struct{}
+}
+
+func (thinLink) Crossing() bool { return true }
+
+func (l thinLink) Submit(request backend.Request, done func(backend.Reply, error)) {
+	go func() {
+		for !request.ReadOnly {
+			select {
+			case <-l.crossed:
+				l.Backend.Submit(request, done)
+				return
+			case now := <-time.After(25 * time.Millisecond):
+				request.Client.NoteProgress(now)
+			}
+		}
+		l.Backend.Submit(request, done)
+	}()
+}
+
+func TestAStreamSaysThatItsCallIsCrossing(t *testing.T) {
+	link := thinLink{newBackend(t), make(chan struct{})}
+	_, api := serve(t, link)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	stream := must(api.Stream(ctx))
+	must(0, stream.Send(&pb.Calls{Calls: []*pb.Call{{Wrapped: add}}}))
+	for range 2 {
+		if sign, err := stream.Recv(); !sign.GetCrossing() {
+			t.Error(sign, err)
+		}
+	}
+	close(link.crossed)
+	for len(must(stream.Recv()).Replies) == 0 {
 	}
 }

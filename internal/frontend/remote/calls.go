@@ -17,7 +17,7 @@ import (
 //
 //  1. It is sent again only after a refusal. Reads and renewals may be sent again at any time.
 //  2. The replica starts it only under a short permit, which counts from a beat and ends by its client's deadline. Then it is stale.
-//  3. It gets a permit only while its client waits, and is withdrawn if that client leaves.
+//  3. It gets a permit only while its client waits, and is withdrawn if that client leaves. Once it has taken longer than calls usually last, that needs proof.
 //  4. Its outcome is called unknown only once it is stale, or by the replica.
 //  5. No write takes a new link while one on an old link has no outcome, and is not stale.
 
@@ -91,10 +91,14 @@ func (c *call) left(now time.Time) time.Duration {
 }
 
 func (c *call) presence() backend.Presence {
-	if c.Sender == nil {
-		return backend.Waiting
+	presence := backend.Waiting
+	if c.Sender != nil {
+		presence = c.Sender.Presence()
 	}
-	return c.Sender.Presence()
+	if presence == backend.Gone || c.overtime.IsZero() {
+		return presence
+	}
+	return c.proven(presence)
 }
 
 // deadline is when the call is given up, by its client or by this gateway.

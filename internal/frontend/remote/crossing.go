@@ -22,6 +22,9 @@ const (
 	prolongAfter = 500 * time.Millisecond
 	// It does so for at most mostCrossings of its request and its reply, so that no call keeps a link busy for ever.
 	mostCrossings = 6
+	// A write in its overtime gets a permit only within freshProof of a packet from its client. Any call that was prolonged
+	// ends if its client has been silent for longestSilence.
+	freshProof, longestSilence = 250 * time.Millisecond, 5 * time.Second
 )
 
 var (
@@ -41,6 +44,24 @@ type crossing struct {
 	// crossings counts those for which it was prolonged, and slow is set if this is one.
 	crossings int
 	slow      bool
+	// overtime is zero, or when the call would have ended had it not been prolonged.
+	overtime time.Time
+}
+
+// proven is the presence of a prolonged call's client, of which there is no bad news. A client that has been cut off sends
+// none, and may by now have given its write up and made another.
+func (c *call) proven(presence backend.Presence) backend.Presence {
+	known, silence := c.Client != nil && c.Client.Line != nil, time.Duration(0)
+	if known {
+		silence = c.Client.Line.Silence()
+	}
+	switch {
+	case silence > longestSilence:
+		return backend.Gone
+	case c.once() && c.Client != nil && time.Now().After(c.overtime) && (!known || silence > freshProof):
+		return backend.Unheard
+	}
+	return presence
 }
 
 // urgent reports whether a call is short, and a renewal or the gateway's own. It waits for no turn.
@@ -180,9 +201,13 @@ func (c *carrier) prolong(call *call, now time.Time) {
 		return
 	}
 	if call.left(now) < batcher.ReplyTimeout-prolongAfter && (call.slow || call.crossings < mostCrossings) {
+		if call.overtime.IsZero() {
+			call.overtime = call.due
+		}
 		if call.due = c.world.Prolong(call.ticket, call.index, now).Add(-dueMargin); !call.slow {
 			call.slow, call.crossings = true, max(call.crossings, 0)+1
 		}
 	}
 	c.crossing = c.crossing || call.slow
+	call.Client.NoteProgress(now)
 }

@@ -344,7 +344,16 @@ func (g *gateway) inUse() *replica {
 type client struct {
 	name     string
 	gone     atomic.Bool
+	cut      atomic.Pointer[time.Time]
 	deadline time.Time
+}
+
+// Silence has it answer once a second, until it is cut off.
+func (c *client) Silence() time.Duration {
+	if cut := c.cut.Load(); cut != nil {
+		return time.Since(cut.Truncate(time.Second))
+	}
+	return time.Since(time.Now().Truncate(time.Second))
 }
 
 func (c *client) Deadline() (time.Time, bool) { return c.deadline, !c.deadline.IsZero() }
@@ -365,7 +374,7 @@ type result struct {
 func start(to backend.Backend, request *pb.Request, from *client) <-chan result {
 	wrapped, results := pb.WrapRequest(request), make(chan result, 1)
 	to.Submit(backend.Request{
-		Wrapped: wrapped, ReadOnly: kvapi.ReadOnly(request), Renewal: request.GetLeaseRenew() != nil, Client: &backend.Client{Name: cmp.Or(from.name, "rtu-7")}, Sender: from,
+		Wrapped: wrapped, ReadOnly: kvapi.ReadOnly(request), Renewal: request.GetLeaseRenew() != nil, Client: &backend.Client{Name: cmp.Or(from.name, "rtu-7"), Line: from}, Sender: from,
 	}, func(reply backend.Reply, err error) {
 		var response *pb.Response
 		if err == nil {

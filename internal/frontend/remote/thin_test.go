@@ -214,3 +214,21 @@ func TestOneClientsRepliesLeaveRoomForAnothers(t *testing.T) {
 		}
 	})
 }
+
+// No news comes of the client, which gives up at once and writes by another way.
+func TestTheLongWriteOfAClientThatIsCutOffDoesNotUndoItsNext(t *testing.T) {
+	for cut := 4 * time.Second; cut < 16*time.Second; cut += 700 * ms {
+		story(t, 1, func(r *rig) {
+			g, writer := r.gatewayOver(16_000), new(client)
+			outcome := start(g, put("breaker", strings.Repeat("c", 200_000)), writer)
+			time.Sleep(cut)
+			writer.cut.Store(new(time.Now()))
+			time.Sleep(freshProof + 300*ms)
+			r.must(do(r.Backend, put("breaker", "open")).err)
+			<-outcome
+			if time.Sleep(5 * time.Second); r.value("breaker") != "open" || g.Crossing() {
+				t.Errorf("cut off after %v, its write applied late", cut)
+			}
+		})
+	}
+}
