@@ -47,9 +47,10 @@ func Stem(name []byte, lease int64) []byte { return fmt.Appendf(nil, "%s/%x", na
 const (
 	// PlaceNote is for a key whose wait after a loss is its lease's TTL, by the group's time.
 	PlaceNote = 1
-	// A client that times its own wait says on its key whether that is over, and holds no lock until it says so.
-	// Neither note counts for a later loss.
-	WaitingNote, SettledNote = -1, -2
+	// WaitingNote is for a key that may have joined before its wait was over. It wins only once it has another note.
+	WaitingNote = -1
+	// SettledNote says that a client which times its own wait has done so. That does not count for a later loss.
+	SettledNote = -2
 )
 
 // RefusalNote says that a key's client has been refused since a loss. No note from before that loss is as high.

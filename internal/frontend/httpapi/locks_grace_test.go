@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -101,4 +102,29 @@ func TestKnownBugALockWithAShortTTLIsSpentOnArrivalBehindAFarGateway(t *testing.
 		}
 		knownbug.Shows(s, wrong)
 	})
+}
+
+func TestAWaiterAtTheHeadIsNotNamedAfterASecondBlackoutButAHolderIs(t *testing.T) {
+	for _, holds := range []bool{false, true} {
+		for _, requeued := range []bool{false, true} {
+			play(t, func(s *scene) {
+				ahead, lease := s.lease(10), s.lease(10)
+				if s.postf("lock", lockBody, ahead, 0).has(`"held":true`); requeued {
+					s.postf("lock", lockBody, lease, 0).has(`"held":false`)
+				}
+				s.group.RollCall(0)
+				s.postf("lock", lockBody, lease, 0).has(`"held":false`)
+				s.postf("lease/revoke", `{"lease":%q}`, ahead).has("200 ")
+				for range 2 {
+					s.postf("lock", lockBody, lease, 0).has(`"held":false`)
+				}
+				if holds {
+					s.keep(12*time.Second, lease)
+					s.postf("lock", lockBody, lease, 0).has(`"held":true`)
+				}
+				s.group.RollCall(0)
+				s.post("leader", `{"name":"l"}`).has(fmt.Sprintf(`"found":%v`, holds))
+			})
+		}
+	}
 }

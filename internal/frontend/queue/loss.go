@@ -7,6 +7,7 @@ import (
 	"time"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/leads"
 )
 
 // An epoch that lost writes may have forgotten a lock's holder. So new holders wait out a grace.
@@ -74,4 +75,10 @@ func (q Queues) graceLeft(ctx context.Context, p *Place) (left, ttl time.Duratio
 		})
 	}
 	return left, ttl, err
+}
+
+// noteSettled says on a place's key that its wait is over. Until then, a later epoch does not take it for the leader's.
+func (q Queues) noteSettled(ctx context.Context, p *Place) error {
+	_, err := q.rewrite(ctx, p, leads.PlaceNote, false)
+	return err
 }

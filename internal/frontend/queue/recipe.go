@@ -84,8 +84,15 @@ func (q Queues) tryRecipe(ctx context.Context, request *v1.Request, p *Place) (r
 		p.amend(func() { p.revision = found[0].CreateRevision })
 	case p.settled != response.Header.Epoch:
 		return nil, nil, cmp.Or(q.awaitGrace(ctx, p), errRejoin)
-	default:
+	case loss == 0:
 		return response, nil, nil
+	default:
+		own, err := q.read(ctx, func() *v1.RangeRequest { return withNote(p.key()) })
+		if own.GetQueuedAt() != leads.WaitingNote || own.CreateRevision <= loss {
+			return response, nil, err
+		}
+		p.amend(func() { p.revision = own.CreateRevision })
+		return nil, nil, cmp.Or(q.noteSettled(ctx, p), errRejoin)
 	}
 	if p.mayBePlain {
 		// A key without a note is left alone. If it is an election's after all, its read is refused.

@@ -45,7 +45,7 @@ func (q Queues) requeue(ctx context.Context, p *Place, loss int64) (*v1.Response
 			return nil, q.refuse(ctx, p, loss)
 		}
 	}
-	response, err := q.rewrite(ctx, p, leads.PlaceNote, true)
+	response, err := q.rewrite(ctx, p, leads.WaitingNote, true)
 	if err == nil {
 		p.created(response.Header)
 	}

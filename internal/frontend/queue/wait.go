@@ -226,14 +226,14 @@ func (q Queues) ownKeyOrGrace(ctx context.Context, p *Place) (*v1.KeyValue, erro
 // joining puts the place's key, or else reads those that may be its lease's.
 func (p *Place) joining(seen int64) *v1.TxnRequest {
 	near := around(p.stem())
-	put := &v1.Op{Op: &v1.Op_Put{Put: &v1.PutRequest{Key: p.key(), Value: p.Value, Lease: p.Lease, QueuedAt: leads.PlaceNote}}}
+	put := &v1.PutRequest{Key: p.key(), Value: p.Value, Lease: p.Lease, QueuedAt: leads.PlaceNote}
 	absent := createdAt(near.Key, seen+1)
 	absent.RangeEnd, absent.Relation, absent.Epoch = near.RangeEnd, v1.Relation_RELATION_LESS, p.joinsIn()
 	conditions := []*v1.Compare{absent}
 	if p.polls() && p.settled == 0 {
-		absent.Epoch, conditions = 0, append(conditions, leads.InUse(p.Name))
+		absent.Epoch, put.QueuedAt, conditions = 0, leads.WaitingNote, append(conditions, leads.InUse(p.Name))
 	}
-	return &v1.TxnRequest{Compare: conditions, Success: []*v1.Op{put}, Failure: []*v1.Op{{Op: &v1.Op_Range{Range: near}}}}
+	return &v1.TxnRequest{Compare: conditions, Success: []*v1.Op{{Op: &v1.Op_Put{Put: put}}}, Failure: []*v1.Op{{Op: &v1.Op_Range{Range: near}}}}
 }
 
 // takeUp makes a key that an earlier call created the place of this one.
@@ -278,7 +278,9 @@ func (q Queues) awaitTurn(ctx context.Context, p *Place) (*Win, error) {
 
 // advance returns the answer if nobody is ahead. Otherwise it waits for the nearest to leave.
 func (q Queues) advance(ctx context.Context, p *Place) (*Win, error) {
-	response, err := q.when(ctx, p, func() *v1.Op { return &v1.Op{Op: &v1.Op_Range{Range: ahead(p.Name, p.revision)}} })
+	response, err := q.do(ctx, func() *v1.Request {
+		return Fenced(p.key(), p.revision, &v1.Op{Op: &v1.Op_Range{Range: ahead(p.Name, p.revision)}}, &v1.Op{Op: &v1.Op_Range{Range: withNote(p.key())}})
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -313,6 +315,9 @@ func (q Queues) advance(ctx context.Context, p *Place) (*Win, error) {
 	}
 	if p.settled != response.Header.Epoch { // it has not waited yet, or an epoch has opened since
 		return nil, q.awaitGrace(ctx, p)
+	}
+	if own := response.GetTxn().Results[1].GetRange().GetKvs(); len(own) > 0 && own[0].QueuedAt == leads.WaitingNote {
+		return nil, q.noteSettled(ctx, p)
 	}
 	won := &Win{Response: response, Key: p.key(), Token: p.revision, Lease: p.Lease}
 	access.CustodyOf(ctx).KeepStep(func() bool {
