@@ -232,7 +232,7 @@ func (v *reversion) judge(key string) (action, why string) {
 		return actionSkip, changedAgain
 	case was.Lease != 0 || is.Lease != 0:
 		return actionLeave, ", which has or had a lease"
-	case last.latest > high || v.late.broken && (missing || v.after == nil && v.Stamp().Epoch != v.until.low.Epoch):
+	case last.latest > high, missing && last.latest == 0 && v.after[key].Key != "", v.late.broken && (missing || v.after == nil && v.Stamp().Epoch != v.until.low.Epoch):
 		v.undone++
 		return actionUnsure, ", of which no history shows whether it has changed again"
 	case nearTo:

@@ -13,6 +13,7 @@ import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi/nativetest"
+	"github.com/keelhaul/keelhaul/internal/kv"
 )
 
 // meddling is told of each request before the group, and may refuse it.
@@ -185,4 +186,39 @@ func TestRevertFailsForAKeyOfWhichNoHistoryTells(t *testing.T) {
 	compact(t, g)
 	expect(t, "revert s/ --from files --to "+to+" --until "+until, "change s/a\nunsure s/went, .*changed 1 .*error: 1 of the keys above cannot be put back safely.*")
 	expect(t, "get s/ --prefix", "s/a\tgood")
+}
+
+// The mirror's pieces never name most keys of a lease that ends in slices.
+func TestRevertBringsBackNoKeyThatALargeLeaseTookAfterItsEnd(t *testing.T) {
+	writeKeys(t)
+	g := nativetest.Start(1, kv.Limits{SliceBytes: 2 << 10})
+	t.Cleanup(g.Close)
+	t.Setenv("KEELHAUL_ENDPOINTS", g.Endpoints()[0])
+	ask := func(request *pb.Request) *pb.Response {
+		response, _ := backend.Ask(t.Context(), g.Backend, request)
+		return response
+	}
+	leased := func(key string) {
+		ask(&pb.Request{Op: &pb.Request_Put{Put: &pb.PutRequest{Key: []byte(key), Lease: 7}}})
+	}
+	ask(&pb.Request{Op: &pb.Request_LeaseGrant{LeaseGrant: &pb.LeaseGrantRequest{Id: 7, Ttl: 3600}}})
+	for i := range 150 {
+		leased(fmt.Sprint("a/", i))
+	}
+	directly(t, g, "s/early=good", "s/late=good", "s/mistake=good")
+	catchUp := startClearMirror(t)
+	to := catchUp()
+	leased("s/early")
+	directly(t, g, "s/mistake=bad")
+	until := catchUp()
+	leased("s/late")
+	catchUp()
+	ask(&pb.Request{Op: &pb.Request_LeaseRevoke{LeaseRevoke: &pb.LeaseRevokeRequest{Id: 7}}})
+	for ask(&pb.Request{Op: &pb.Request_Status{Status: new(pb.StatusRequest)}}).GetStatus().GetLeases() > 0 {
+		time.Sleep(50 * time.Millisecond)
+	}
+	catchUp()
+	compact(t, g)
+	expect(t, "revert s/ --from files --to "+to+" --until "+until, "skip s/early, [^\n]*\nchange s/mistake\nback to .*")
+	expect(t, "get s/ --prefix", "s/mistake\tgood")
 }

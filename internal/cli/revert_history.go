@@ -80,6 +80,14 @@ func (v *reversion) traceGroup(t *touches) error {
 
 func (v *reversion) traceMirror(t *touches, cut *mirror.Moment) error {
 	after, prefix := t.reached.Index, []byte(v.prefix)
+	// An ending names no key, so it takes the lease of each to tell what it deletes.
+	leases, keys := map[string]int64{}, v.before
+	if cut != v.to.cut {
+		keys = v.after
+	}
+	for key, entry := range keys {
+		leases[key] = int64(entry.Lease)
+	}
 	for piece, err := range cut.Changes(v.from.identities) {
 		if err = cmp.Or(err, v.ctx.Err()); err != nil {
 			return err
@@ -88,22 +96,28 @@ func (v *reversion) traceMirror(t *touches, cut *mirror.Moment) error {
 		if piece.To.GetStep() == 0 {
 			within.latest--
 		}
-		if within.latest <= after {
-			continue
-		}
-		for _, kv := range piece.Kvs {
-			if bytes.HasPrefix(kv.Key, prefix) {
-				t.note(string(kv.Key), kv.Version == 0, within)
+		note := func(key string, deleted bool, when touch) {
+			if deleted {
+				delete(leases, key)
+			}
+			if when.latest > after {
+				t.note(key, deleted, when)
 			}
 		}
-		for _, e := range piece.Endings {
-			for key := range v.before {
-				if index := uint64(e.Revision); index > after && e.Lease == 0 && kvapi.InRange([]byte(key), e.Key, e.RangeEnd) {
-					t.note(key, true, touch{index, index})
+		for _, e := range piece.Endings { // The piece's pairs are as they were after these.
+			for key, lease := range leases {
+				if e.Lease != 0 && lease == e.Lease || e.Lease == 0 && kvapi.InRange([]byte(key), e.Key, e.RangeEnd) {
+					note(key, true, touch{uint64(e.Revision), uint64(e.Revision)})
 				}
 			}
 		}
-		if piece.Cut != nil {
+		for _, kv := range piece.Kvs {
+			if bytes.HasPrefix(kv.Key, prefix) {
+				leases[string(kv.Key)] = kv.Lease
+				note(string(kv.Key), kv.Version == 0, within)
+			}
+		}
+		if piece.Cut != nil && within.latest > after {
 			if t.reached = (client.Stamp{Epoch: piece.To.GetEpoch(), Index: piece.To.GetIndex()}); t.reached.Index >= t.last {
 				break
 			}

@@ -17,13 +17,16 @@ What changed there, and what has been deleted since `--until`, comes from the gr
 No guard tells a missing key from one that has just come and gone. So after each transaction that creates keys, it reads the history up to there, and deletes such a key again.
 If the group's first answer takes over a second, as in an overload, the command's start is treated as a time.
 
+A tester then broke the first version of this fix. It passed over the endings of large leases in the mirror's pieces, on the wrong guess that such keys are left alone anyway. But a key may get its lease after `--to`,
+and it created 50 that had. It now follows each key's lease through the pieces, and calls a key unsure that has gone with no trace.
+
 **What was not chosen.**
 - Comparing the states at all four cuts reads the whole mirror four times, and still misses a key that came and went.
 - Using only the mirror's pieces misses the last half second, and a deletion in a piece has no index of its own.
 - Putting the certain keys back before refusing would leave a plan half applied while the operator chooses. It does so only for a gap, which no choice mends.
 
 **Test.** `TestRevertLeavesWhatIsWrittenWhileItRuns`, `TestRevertThatIsCutShortGivesItsStartAsItsEnd`, `TestRevertGuessesNothingOfTheTimeInWhichTheMirrorStalled`,
-`TestRevertBringsBackNoKeyThatCameAndWentAfterItsEnd` and `TestRevertFailsForAKeyOfWhichNoHistoryTells`.
+`TestRevertBringsBackNoKeyThatCameAndWentAfterItsEnd`, `TestRevertBringsBackNoKeyThatALargeLeaseTookAfterItsEnd` and `TestRevertFailsForAKeyOfWhichNoHistoryTells`.
 
 **Cost.** On a prefix that is written all the time, a revert by times takes two runs. Each transaction that creates keys is followed by a read.
 The earlier tests of `revert` wrote right after the times that they gave, and now leave a cut in between.
