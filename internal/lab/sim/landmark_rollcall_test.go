@@ -45,3 +45,21 @@ func TestARollCallThatKeptEverythingGivesUpNothingWhenItIsForgotten(t *testing.T
 		g.Reads(put)
 	})
 }
+
+// The second roll call's landmark names an entry of the first one's epoch, which the returning disks never had.
+func TestKnownBugAWriteThatARollCallGaveUpComesBackAfterASecondOne(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.AllowUntracedLoss()
+		g.Put("kept")
+		g.Run(time.Second)
+		older := g.OldDisks()
+		lost := g.Put("given up")
+		g.Run(time.Second)
+		newer := g.OldDisks()
+		g.Rises(older)
+		g.Rises(func() { reboot(g.nodes...) })
+		g.Run(time.Second)
+		g.Rises(newer)
+		g.Should(!g.Has(lost), "it was given up, and is back: %v", lost)
+	})
+}
