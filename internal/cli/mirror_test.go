@@ -53,7 +53,13 @@ func TestAMirrorIsRestoredAtATime(t *testing.T) {
 	expect(t, "put a first", "OK.*")
 	catchUp := startMirror(t, "--encrypt-to", "public")
 	catchUp()
-	first, _, _ := strings.Cut(expect(t, "mirror check files", ".*"), " to ")
+	label, _, _ := strings.Cut(expect(t, "mirror check files", ".*"), " to ")
+	cut, err := time.Parse(time.RFC3339Nano, label)
+	if err != nil {
+		t.Fatal(err)
+	}
+	first := cut.Add(time.Millisecond).Format(time.RFC3339Nano) // which lies between two cuts
+	time.Sleep(2 * time.Millisecond)
 	expect(t, "put a second", "OK.*")
 	catchUp()
 	expect(t, "mirror files", "error: another mirror is writing to files")
