@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ecdsa"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
@@ -86,8 +87,8 @@ func (v *revocations) giveAlone(r *run, from *source) (err error) {
 // giveFirst must succeed before a restore begins, so that no revoked client sees its data.
 func (v *revocations) giveFirst(r *run, from *source, verified *backup.Verified) error {
 	lists, unread := listsOf(from, verified)
-	if errors.Is(unread, errNoList) && !r.config.ForReserve {
-		return nil // A group that serves has a list of its own, and loses nothing by such a backup.
+	if errors.Is(unread, errNoList) && r.needsNoList(verified.Group) {
+		return nil
 	}
 	failure := v.give(r, lists)
 	if errors.Is(failure, errRevokesItself) {
@@ -111,6 +112,18 @@ func (v *revocations) giveFirst(r *run, from *source, verified *backup.Verified)
 		`To go on without what is missing, repeat your latest "keelhaul cert revoke" commands for this group, and add --ignore-missing-revocations`, missing.Error())
 }
 
+// needsNoList reports whether this group is known to lose nothing by a backup that has no list: it is the backup's
+// own group, or was made with an authority of its own. A reserve, or a group that has kept an authority, may lack some lines.
+func (r *run) needsNoList(backupsGroup uint64) bool {
+	if r.config.ForReserve {
+		return false
+	} else if r.config.TLS == nil || backupsGroup == r.Group() {
+		return true
+	}
+	_, authority, err := r.revoke(nil)
+	return err == nil && config.WasMadeFor(authority, r.Group())
+}
+
 // give returns errOtherAuthority only if that is so of every list.
 func (v *revocations) give(r *run, lists [][]byte) (failure error) {
 	if len(lists) == 0 {
@@ -123,13 +136,14 @@ func (v *revocations) give(r *run, lists [][]byte) (failure error) {
 	if err != nil {
 		return err
 	}
-	own, err := rights.OpenRevocations(stored, authority)
+	key, _ := authority.PublicKey.(*ecdsa.PublicKey)
+	own, err := rights.OpenRevocations(stored, key)
 	if err != nil {
 		return err
 	}
 	foreign := 0
 	for _, signed := range lists {
-		switch list, err := rights.OpenRevocations(signed, authority); {
+		switch list, err := rights.OpenRevocations(signed, key); {
 		case err != nil:
 			foreign++
 		case !v.only && r.isRevokedBy(list):
@@ -182,8 +196,8 @@ func (v *revocations) sparingReplicas(list, own *rights.Revocations, toReserve b
 	return authority.SignList(list.Without(peers...))
 }
 
-// revoke gives every endpoint a list, or none, until one answers. It returns the list that the group has stored, and the key that must have signed it.
-func (r *run) revoke(signed []byte) (stored []byte, authority *ecdsa.PublicKey, failure error) {
+// revoke gives every endpoint a list, or none, until one answers. It returns the list that the group has stored, and the authority that must have signed it.
+func (r *run) revoke(signed []byte) (stored []byte, authority *x509.Certificate, failure error) {
 	ctx, cancel := context.WithTimeout(r.ctx, r.timeout)
 	defer cancel()
 	var calls sync.WaitGroup
@@ -217,11 +231,11 @@ func (r *run) revoke(signed []byte) (stored []byte, authority *ecdsa.PublicKey, 
 	return nil, nil, cmp.Or(errors.Join(failures...), ctx.Err())
 }
 
-// rootOf returns the key of the authority that has signed a replica's certificate.
-func rootOf(replica *peer.Peer) (key *ecdsa.PublicKey) {
+// rootOf returns the authority that has signed a replica's certificate.
+func rootOf(replica *peer.Peer) *x509.Certificate {
 	info, _ := replica.AuthInfo.(credentials.TLSInfo)
-	for _, chain := range info.State.VerifiedChains {
-		key, _ = chain[len(chain)-1].PublicKey.(*ecdsa.PublicKey)
+	if chains := info.State.VerifiedChains; len(chains) > 0 {
+		return chains[0][len(chains[0])-1]
 	}
-	return key
+	return new(x509.Certificate)
 }

@@ -77,10 +77,22 @@ func (r *run) requireSiteOf(dir string) error {
 	if err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(r.sightEndpoints(), func(s sighting) bool { return s.GetGroupId() == meant.GroupID() && s.GetSiteId() == meant.SiteID() }) {
+	if !slices.ContainsFunc(r.sightEndpoints(), func(s sighting) bool { return s.isOf(meant) }) {
 		return fmt.Errorf("no endpoint says that it is of the site in --dir %s\nNothing was changed. Give that site's replicas in --endpoints", dir)
 	}
 	return nil
+}
+
+// isOf goes by the members' addresses if the endpoint does not know its site's id.
+func (s sighting) isOf(site *config.Config) bool {
+	if s.GetGroupId() != site.GroupID() {
+		return false
+	} else if s.SiteId != 0 {
+		return s.SiteId == site.SiteID()
+	}
+	return slices.ContainsFunc(s.Members, func(m *pb.Member) bool {
+		return addressOf(m.ClientUrl) == site.Current(config.SeatNamed(m.Name)).Client
+	})
 }
 
 // strangers returns an error for each endpoint that is silent, and is no member of a site that has answered.

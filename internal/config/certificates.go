@@ -9,9 +9,11 @@ import (
 	"crypto/x509/pkix"
 	"encoding/hex"
 	"encoding/pem"
+	"fmt"
 	"net"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/config/rights"
@@ -110,3 +112,8 @@ func clientTemplate(id *rights.Identity) *x509.Certificate {
 }
 
 func authorityName(group [16]byte) string { return "Keelhaul group " + hex.EncodeToString(group[:]) }
+
+// WasMadeFor reports whether an authority came into being with the group that has an id, and was not kept from an earlier one.
+func WasMadeFor(authority *x509.Certificate, group uint64) bool {
+	return strings.Contains(authority.Subject.CommonName, fmt.Sprintf(" %016x", group))
+}

@@ -7,5 +7,6 @@
 **Cause.** `--dir` was opened only to sign a list again, and never compared with the group that answered.
 
 **Fix.** With `--dir`, the endpoints must say that they are of that very site, or nothing is changed.
+At first that refused every replica of the previous release, which sends no id of its site, as a tester of the fix found. Such an endpoint is now judged by its group and its members' addresses.
 
 **Test.** `TestARestoreReplacesOnlyTheSiteOfItsDirectory`.

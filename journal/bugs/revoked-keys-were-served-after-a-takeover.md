@@ -16,6 +16,8 @@ And `restore` went ahead when it could not give a list, "since a region may be w
 `restore` gives the lists before any key, and stops there if one is missing. The operator can overrule that with `--ignore-missing-revocations`.
 Whether a list is another authority's is now decided by its signature, so a backup still goes into a group with a new authority. The authority's commands also refuse a replica's certificate of an earlier site.
 
+A tester of this fix restored an earlier program's backup, which has no list, into a group from `init --authority`, and a revoked client was served. We had asked for the flag only at a reserve. Now every other group that has kept an authority asks for it.
+
 A backup's version stays 2. An earlier program skips the list, as if there were none, and so a backup can still take a group back to that program.
 
 **Cost.** A takeover under TLS from an earlier program's backup needs the flag, and so does a restore from a mirror that is damaged after its last list. Whoever can take a backup can read the list, as a mirror could before.

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -313,6 +314,16 @@ func TestALostGroupComesBackAsAPrefixOfItsHistory(t *testing.T) {
 	output, _ = south.try("restore", files, "--identity", identity, "--check", "--at", at)
 	if nearest := regexp.MustCompile(`The last before it is that of (\S+Z)`).FindStringSubmatch(output); nearest != nil { // The mirror was held up just then.
 		at = nearest[1]
+	}
+	if err != nil { // The damage may hide a revocation too.
+		south.await("it is refused without the flag", func() error {
+			if output, err := south.try(append(slices.Delete(slices.Clone(restore), 1, 2), at)...); err == nil {
+				t.Fatal(output)
+			} else if !strings.Contains(output, "--ignore-missing-revocations") {
+				return fmt.Errorf("%w: %s", err, output)
+			}
+			return nil
+		})
 	}
 	earlier := cutIn(south.run(append(restore, at)...)).Backup.Stamp
 	if earlier.Before(early) || !earlier.Before(reached) {

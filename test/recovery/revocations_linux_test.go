@@ -53,6 +53,8 @@ func TestAReserveWaitsForRevocationsThatACopyLacks(t *testing.T) {
 	south.run("restore", earlier, "--take-over", "--ignore-missing-revocations")
 	south.stock(south.Endpoints()...).reads("kept")
 	north.run("restore", earlier, "--replace")
+	start(t, cluster.Options{Replicas: 1, TLS: true, Authority: north.Dir()}).refuses("no key was changed", "restore", earlier)
+	start(t, cluster.Options{Replicas: 1, TLS: true}).run("restore", earlier)
 }
 
 func TestTheReservesDirectoryKnowsTheFleetAfterATakeover(t *testing.T) {
