@@ -310,6 +310,7 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [The benchmark's sockets discard unsent data when they close](testing/benchmark-sockets-discard-unsent-data.md) | A write that timed out can land long after its process has gone. |
 | [State each known issue once, by its cause, and not in the README](testing/state-each-known-issue-once.md) | Of 89 issues, 10 could be ended and 19 lie outside the fault model. The page says where each went. |
 | [The gate goes on to more seeds if a rare kind of reset has not come up](testing/go-on-to-more-seeds-for-a-rare-reset.md) | 3,200 seeds held, and none reached one kind of salvage. |
+| [The gate runs in lanes, and its computing takes the time that is left](testing/run-the-gate-in-lanes.md) | The gate took 35 to 53 minutes on 32 cores, and mostly waited. |
 
 ## Terms
 
