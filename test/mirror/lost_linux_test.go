@@ -314,6 +314,9 @@ func TestALostGroupComesBackAsAPrefixOfItsHistory(t *testing.T) {
 	output, _ = south.try("restore", files, "--identity", identity, "--check", "--at", at)
 	if nearest := regexp.MustCompile(`The last before it is that of (\S+Z)`).FindStringSubmatch(output); nearest != nil { // The mirror was held up just then.
 		at = nearest[1]
+		if cut := must(time.Parse(time.RFC3339Nano, at)); earlyTime.Sub(cut) < time.Second {
+			t.Errorf("a time just after a cut was refused: %s", output)
+		}
 	}
 	if err != nil { // The damage may hide a revocation too.
 		south.await("it is refused without the flag", func() error {
