@@ -21,11 +21,14 @@ func (config *Config) fillFromEnvironment() (err error) {
 	if config.NoEnvironment {
 		return nil
 	}
+	// The file holds one client's addresses. If there is a variable for the endpoints too, it is that client's.
+	if config.Endpoints == nil || os.Getenv("KEELHAUL_ENDPOINTS") == "" {
+		config.MembersFile = cmp.Or(config.MembersFile, os.Getenv("KEELHAUL_MEMBERS_FILE"))
+	}
 	if config.Endpoints == nil {
 		config.Endpoints = SplitEndpoints(os.Getenv("KEELHAUL_ENDPOINTS"))
 	}
 	config.Group = cmp.Or(config.Group, os.Getenv("KEELHAUL_GROUP"))
-	config.MembersFile = cmp.Or(config.MembersFile, os.Getenv("KEELHAUL_MEMBERS_FILE"))
 	authority, certificate, key := os.Getenv("KEELHAUL_CACERT"), os.Getenv("KEELHAUL_CERT"), os.Getenv("KEELHAUL_KEY")
 	if config.TLS == nil && authority+certificate+key != "" {
 		config.TLS, err = LoadTLS(authority, certificate, key)

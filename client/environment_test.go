@@ -10,6 +10,7 @@ import (
 
 func TestEachSettingFallsBackOnItsOwnVariable(t *testing.T) {
 	t.Chdir(t.TempDir())
+	t.Setenv("KEELHAUL_ENDPOINTS", "")
 	t.Setenv("KEELHAUL_GROUP", "1f")
 	t.Setenv("KEELHAUL_MEMBERS_FILE", "members")
 	t.Setenv("KEELHAUL_CACERT", "missing.crt")

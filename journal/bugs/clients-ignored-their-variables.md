@@ -8,6 +8,8 @@
 
 **Fix.** In all three, each setting that is left out comes from its own variable. The commands already did that. They, `bench` and the lab set `Config.NoEnvironment`, since they have flags or groups of their own.
 
-**Test.** `TestAClientThatIsGivenItsEndpointsHeedsTheOtherVariables` in test/controllers, and `TestEachSettingFallsBackOnItsOwnVariable`.
+A tester then found that a program's second client overwrote the first one's file of members, and that Python could not turn a variable off. That file now goes with `KEELHAUL_ENDPOINTS`, if that is set, and `""` means none in Python, as in C.
+
+**Test.** `TestASecondClientLeavesTheFirstOnesFileOfMembers` and `TestAClientThatIsGivenItsEndpointsHeedsTheOtherVariables` in test/controllers, and `TestEachSettingFallsBackOnItsOwnVariable`.
 
 **Cost.** A program that names the endpoints of a second group now gets the first group's variables for what it leaves out. Its calls then fail with `other_group` or `certificate`, and change nothing.

@@ -5,7 +5,9 @@ package controllers
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 )
@@ -69,6 +71,21 @@ func TestAClientTriesBothSitesInTurns(t *testing.T) {
 			c.want("get k", "v")
 			if s.network.passOnly(nil); longest > 2 { // On a busy machine, one relay may be later than the next.
 				s.Fatalf("after endpoint %d it tried %d silent ones in a row", stopped, longest)
+			}
+		}
+	})
+}
+
+func TestASecondClientLeavesTheFirstOnesFileOfMembers(t *testing.T) {
+	play(t, func(s *scene, _ *driver) {
+		// A client says so if it reads a file that is not its own.
+		file := s.TempDir() + "/members"
+		check(s.T, os.WriteFile(file, []byte("another client's"), 0o600))
+		for listed, takes := range map[string]bool{"": true, "first:2379": false} {
+			program := exec.Command(filepath.Join(built, s.language, "driver"), "rtu", "1000")
+			program.Env = append(s.environment("client", []string{listed}), "GIVEN_ENDPOINTS="+s.network.endpoints[0], "KEELHAUL_MEMBERS_FILE="+file)
+			if said, err := program.CombinedOutput(); err != nil || strings.Contains(string(said), "is for other endpoints") != takes {
+				s.Errorf("with KEELHAUL_ENDPOINTS=%s: %v: %s", listed, err, said)
 			}
 		}
 	})

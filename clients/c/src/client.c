@@ -143,7 +143,10 @@ static bool configure(kh_client *client, const kh_config *config, char *error) {
     /* Controllers that boot together must not all choose one replica. */
     RAND_bytes((unsigned char *)&client->seed, sizeof client->seed);
     client->home = client->seed % client->endpoints;
-    const char *file = khi_setting(config->members_file, "KEELHAUL_MEMBERS_FILE");
+    /* The file holds one client's addresses. If there is a variable for the endpoints too, it is that client's. */
+    const char *listed = getenv("KEELHAUL_ENDPOINTS");
+    bool second = config->endpoints && listed && *listed;
+    const char *file = second ? config->members_file : khi_setting(config->members_file, "KEELHAUL_MEMBERS_FILE");
     return khi_open_roster(client, file, !config->only_endpoints) &&
            (!config->producer || (client->producer = strdup(config->producer))) &&
            (!config->on_epoch || khi_announce_epochs(client, config)) && khi_open_transfers(client);

@@ -17,10 +17,9 @@ from ._values import Change, Entry, Json, Result, Stamp, bytes_field, entry_of, 
 from ._watch import watch
 
 
-def _file(given: File | None, variable: str) -> Path | None:
+def _path(file: File | None) -> Path | None:
     """A path that outlasts a change of directory, as when the program becomes a daemon."""
-    path = given or os.environ.get(variable)
-    return Path(path).absolute() if path else None
+    return Path(file).absolute() if file else None
 
 
 @dataclass
@@ -65,7 +64,8 @@ class Client:
         """Make a client, which connects when it is first used.
 
         Each of the first six arguments that is left out comes from its own variable: $KEELHAUL_ENDPOINTS,
-        $KEELHAUL_CACERT, $KEELHAUL_CERT, $KEELHAUL_KEY, $KEELHAUL_GROUP and $KEELHAUL_MEMBERS_FILE.
+        $KEELHAUL_CACERT, $KEELHAUL_CERT, $KEELHAUL_KEY, $KEELHAUL_GROUP and $KEELHAUL_MEMBERS_FILE. Beside endpoints,
+        "" means none. The last variable is not for a client that sets the first aside.
 
         Args:
             endpoints: Every replica's host:port, in a list or with commas. The client learns the addresses of new
@@ -85,13 +85,17 @@ class Client:
                 0.7 s after that, or as soon as a call finds it silent.
             on_epoch: Called shortly after the first reply from a new epoch. It may use the client.
         """
-        if endpoints is None and not (endpoints := os.environ.get("KEELHAUL_ENDPOINTS")):
+        named, listed = endpoints is not None, os.environ.get("KEELHAUL_ENDPOINTS")
+        if endpoints is None and not (endpoints := listed):
             raise ValueError("give endpoints, or set KEELHAUL_ENDPOINTS")
-        group = group or os.environ.get("KEELHAUL_GROUP", "")
-        credentials = Credentials(
-            _file(ca, "KEELHAUL_CACERT"), _file(cert, "KEELHAUL_CERT"), _file(key, "KEELHAUL_KEY")
-        )
-        file = _file(members_file, "KEELHAUL_MEMBERS_FILE")
+
+        def setting(given: File | None, variable: str) -> str:
+            return "" if named and given == "" else os.fspath(given or os.environ.get(f"KEELHAUL_{variable}", ""))
+
+        group = setting(group, "GROUP")
+        credentials = Credentials(*map(_path, (setting(ca, "CACERT"), setting(cert, "CERT"), setting(key, "KEY"))))
+        # The file holds one client's addresses. If there is a variable for the endpoints too, it is that client's.
+        file = _path(members_file if named and listed else setting(members_file, "MEMBERS_FILE"))
         self._transport = Transport(endpoints, group, credentials, timeout, heartbeat, file, only_endpoints)
         self._producer = producer
         self._sequences: dict[str, _Sequences] = {}
@@ -275,7 +279,7 @@ class Client:
             file: Where `Follower.last_known` outlives the program.
             refresh: Seconds between reads of a key that does not change, and so the usual bound on its age.
         """
-        return Follower(self._transport, key, on_change, Path(file).absolute() if file else None, refresh)
+        return Follower(self._transport, key, on_change, _path(file), refresh)
 
     def _producer_named(self, name: str | None) -> tuple[Json, _Sequences]:
         if not (name := self._producer if name is None else name):
