@@ -224,6 +224,14 @@ static size_t on_received(char *bytes, size_t one, size_t size, void *arg) {
     return size;
 }
 
+/* A gateway sends interim replies while a long call crosses its link. */
+static size_t on_header(char *bytes, size_t one, size_t size, void *arg) {
+    (void)bytes, (void)one;
+    struct attempt *attempt = arg;
+    attempt->heard = khi_now();
+    return size;
+}
+
 static bool add_header(struct attempt *attempt, const char *line) {
     struct curl_slist *longer = line ? curl_slist_append(attempt->headers, line) : NULL;
     if (longer)
@@ -246,6 +254,7 @@ static bool send_body(struct call *call, const char *body) {
     bool ok = attempt->transfer && add_header(attempt, sum_line) && add_header(attempt, "Expect:");
     ok = ok && add_header(attempt, "Accept:") && add_header(attempt, "Content-Type:");
     ok = ok && add_header(attempt, client->group) && add_header(attempt, client->seal);
+    ok = ok && add_header(attempt, "Show-Life: 1");
     ok = ok && add_header(attempt, client->roster.learns ? known : NULL);
     ok = ok && SET(URL, url) && SET(HTTPHEADER, attempt->headers) && SET(COPYPOSTFIELDS, body);
     ok = ok && SET(HTTP_VERSION, (long)CURL_HTTP_VERSION_1_1) && SET(PROXY, "") && SET(NOSIGNAL, 1L);
@@ -259,6 +268,7 @@ static bool send_body(struct call *call, const char *body) {
     ok = ok && SET(PREREQFUNCTION, on_connected) && SET(PREREQDATA, (void *)attempt);
     ok = ok && SET(SOCKOPTFUNCTION, khi_note_socket) && SET(SOCKOPTDATA, (void *)client);
     ok = ok && SET(WRITEFUNCTION, on_received) && SET(WRITEDATA, (void *)call);
+    ok = ok && SET(HEADERFUNCTION, on_header) && SET(HEADERDATA, (void *)attempt);
     ok = ok && SET(ERRORBUFFER, attempt->trouble) && SET(PRIVATE, (void *)call);
 #undef SET
     return ok && curl_multi_add_handle(client->transfers, attempt->transfer) == CURLM_OK;

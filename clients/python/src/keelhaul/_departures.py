@@ -8,6 +8,7 @@ import sys
 import time
 from collections.abc import Iterator
 from contextlib import suppress
+from http.client import HTTPResponse
 
 from ._background import now
 
@@ -59,6 +60,22 @@ class Departure:
         """Give the socket its whole timeout again, for the rest of the reply."""
         with suppress(OSError):
             self._link.settimeout(self._patience)
+
+
+class TimelyResponse(HTTPResponse):
+    """A gateway sends interim replies while a long call crosses its link. They show life, but put off no deadline."""
+
+    def __init__(self, deadline: float, link: socket.socket, debuglevel: int = 0, method: str | None = None) -> None:
+        super().__init__(link, debuglevel, method)
+        self._link, self._deadline, self._begun = link, deadline, False
+
+    def _read_status(self) -> tuple[str, int, str]:
+        if self._begun:
+            if now() >= self._deadline:
+                raise TimeoutError("timed out")
+            self._link.settimeout(max(min(self._link.gettimeout() or math.inf, self._deadline - now(), 3600), 0.001))
+        self._begun = True
+        return super()._read_status()  # type: ignore[misc, no-any-return]
 
 
 def drop_unsent(link: socket.socket | None) -> None:

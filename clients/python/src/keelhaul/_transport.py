@@ -17,11 +17,12 @@ import weakref
 from collections.abc import Callable, Iterator, Sequence
 from concurrent import futures
 from contextlib import contextmanager, suppress
+from functools import partial
 from http.client import HTTPConnection, HTTPException, HTTPResponse
 from pathlib import Path
 
 from ._background import Inheritable, event_like, mind_this_threads_end, now, start, wait
-from ._departures import Departure, drop_unsent
+from ._departures import Departure, TimelyResponse, drop_unsent
 from ._endpoints import Answer, Census, addresses_of, group_of
 from ._errors import Refused, Unavailable, UnknownOutcome
 from ._roster import Roster
@@ -342,12 +343,13 @@ class Transport(Inheritable):
     def _post(self, connection: HTTPConnection, request: Request, witness: dict[str, str]) -> HTTPResponse:
         link = connection.sock
         with self.news:
-            headers = witness | {"Content-Digest": _digest_header(request.body)}
+            headers = witness | {"Content-Digest": _digest_header(request.body), "Show-Life": "1"}
             if self._learns:
                 headers["Members-Known"] = f"{self._roster.checksum:x}"
             request.on_old_connection = link in self._used
             self._used.add(link)
         departure = Departure(link, request.deadline)
+        connection.response_class = partial(TimelyResponse, request.deadline)  # type: ignore[assignment]
         try:
             try:
                 connection.putrequest("POST", request.path, skip_accept_encoding=True)
