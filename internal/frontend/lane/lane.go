@@ -36,7 +36,7 @@ var errMalformed = errors.New("a slice is malformed")
 
 // A Lane is one end. Its zero value is ready. It is not safe for concurrent use.
 //
-// Invariant: every parcel that is being sent is in the flow of its client, and every flow has a turn.
+// Invariant: every parcel that is being sent is in a flow of its client, and every flow has a turn.
 // Restored: the gateway drops a parcel that has stalled, and a new link inherits nothing. Parcels have checksums of their own.
 type Lane struct {
 	window window
@@ -44,7 +44,7 @@ type Lane struct {
 	probes bool
 
 	sending map[uint64]*parcel
-	flows   map[string]*flow
+	flows   map[flowName]*flow
 	turns   []*flow
 	// unannounced and dropped have the ids that the other end has yet to be told of.
 	unannounced, dropped []uint64
@@ -62,9 +62,15 @@ type Lane struct {
 	owed    bool
 }
 
-// A flow is the parcels of one client, in the order of their turns.
+// A client has two flows, so that its short calls do not wait for a whole round of its long ones.
+type flowName struct {
+	client string
+	long   bool
+}
+
+// A flow is some parcels of one client, in the order of their turns.
 type flow struct {
-	client  string
+	name    flowName
 	parcels []*parcel
 }
 
@@ -83,7 +89,7 @@ func (l *Lane) Probe() { l.probes = true }
 // Passes reports whether a request or a reply may go with the next Cut as it is, and if so counts it. Otherwise it must be a parcel.
 // So a flood of short calls takes its turns too.
 func (l *Lane) Passes(client string, size int, now time.Time) bool {
-	if size > Long || l.Serves(client) { // so that its short calls keep their order
+	if size > Long || l.flows[flowName{client, false}] != nil { // so that its short calls keep their order
 		return false
 	}
 	if len(l.turns) > 0 || l.window.free(now) <= l.passed {
@@ -102,13 +108,14 @@ func (l *Lane) Passes(client string, size int, now time.Time) bool {
 // Send queues a parcel, whose bytes nobody may change. The other end learns of it with the next Cut, even if it has to wait.
 func (l *Lane) Send(id uint64, client string, bytes []byte, now time.Time) {
 	if l.sending == nil {
-		l.sending, l.flows = map[uint64]*parcel{}, map[string]*flow{}
+		l.sending, l.flows = map[uint64]*parcel{}, map[flowName]*flow{}
 	}
 	l.withdraw(id)
-	f := l.flows[client]
+	name := flowName{client, len(bytes) > Long}
+	f := l.flows[name]
 	if f == nil {
-		f = &flow{client: client}
-		l.flows[client], l.turns = f, append(l.turns, f)
+		f = &flow{name: name}
+		l.flows[name], l.turns = f, append(l.turns, f)
 	}
 	p := &parcel{id: id, flow: f, bytes: bytes, size: len(bytes), moved: now}
 	l.sending[id], f.parcels, l.unannounced = p, append(f.parcels, p), append(l.unannounced, id)
@@ -130,7 +137,7 @@ func (l *Lane) withdraw(id uint64) {
 	if f := p.flow; len(f.parcels) > 1 {
 		f.parcels = slices.DeleteFunc(f.parcels, func(other *parcel) bool { return other == p })
 	} else {
-		delete(l.flows, f.client)
+		delete(l.flows, f.name)
 		l.turns = slices.DeleteFunc(l.turns, func(other *flow) bool { return other == f })
 	}
 }
@@ -163,7 +170,7 @@ func (l *Lane) Cut(now time.Time) (_ *pb.Slices, sent []uint64) {
 		if l.turns[0], l.turns = nil, l.turns[1:]; len(f.parcels) > 0 {
 			l.turns = append(l.turns, f)
 		} else {
-			delete(l.flows, f.client)
+			delete(l.flows, f.name)
 		}
 	}
 	for _, id := range l.unannounced {
@@ -253,8 +260,8 @@ func (l *Lane) Unsent(id uint64) int {
 	return 0
 }
 
-// Serves reports whether a client has a parcel that is being sent.
-func (l *Lane) Serves(client string) bool { return l.flows[client] != nil }
+// Serves reports whether a client has a long parcel that is being sent.
+func (l *Lane) Serves(client string) bool { return l.flows[flowName{client, true}] != nil }
 
 // Crossing reports whether a parcel is on its way, in either direction, and has not stalled.
 func (l *Lane) Crossing(id uint64, now time.Time) bool {

@@ -232,3 +232,24 @@ func TestTheLongWriteOfAClientThatIsCutOffDoesNotUndoItsNext(t *testing.T) {
 		})
 	}
 }
+
+// A lock's renewal ends with a short read, and its holder may share a certificate with others.
+func TestAShortCallDoesNotWaitForItsOwnClientsLongOnes(t *testing.T) {
+	value := strings.Repeat("v", 50_000)
+	for _, request := range []*pb.Request{get("k"), put("k", value)} {
+		story(t, 1, func(r *rig) {
+			g := r.gatewayOver(16_000)
+			r.must(do(r.Backend, put("k", value)).err)
+			for range 60 {
+				start(g, request, new(client))
+			}
+			time.Sleep(2 * time.Second)
+			for range 30 {
+				began := time.Now()
+				if r.must(do(g, get("fence")).err); time.Since(began) > time.Second {
+					t.Fatal("it took", time.Since(began))
+				}
+			}
+		})
+	}
+}
