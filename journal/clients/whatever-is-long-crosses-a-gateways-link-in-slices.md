@@ -52,3 +52,6 @@ In the run with 95 ms the load's own generator was up to 34 ms late. A transfer 
 
 **What is left.** If a link suddenly becomes far thinner, short calls wait once behind the window that is on its way. A transfer begins again after a move. All of a gateway's watches share one reader of history, so they wait for each other's pages. The marks of over 8,192 watches are one message of 64 KiB.
 A stock client hears nothing of a long reply until it is whole. A tester then found [two faults that the slices had brought or left](../bugs/a-long-write-outlived-its-client.md).
+
+**In an overload.** 30,000 and 70,000 ops/s under one name were offered on the same three cores, while other work starved them. Both programs failed over 89% of the calls.
+b4ced4d7 served 2,900 to 5,500 a second, and the later one 2,100 to 4,200. The runs were too noisy to say whether the window costs anything there.

@@ -24,7 +24,7 @@ func TestAFarGatewayReplacesItsWarmLinkAtOnce(t *testing.T) {
 			time.Sleep(2500 * ms)
 			old, began := g.inUse(), time.Now()
 			old.pause(true)
-			if r.within(time.Minute, "it moves", func() bool { return g.inUse() != old }); time.Since(began) > 1900*ms {
+			if r.within(time.Minute, "it moves", func() bool { return g.inUse() != old }); time.Since(began) > 1500*ms {
 				t.Error("it moved after", time.Since(began))
 			}
 			old.pause(false)

@@ -26,3 +26,20 @@ func TestKnownBugACutOfAllAdvertisedGatewaysLeavesAStockWatchSilent(t *testing.T
 		})
 	}
 }
+
+// It must first ask the other gateways about a blackout, which takes three round trips.
+func TestKnownBugAFarGatewayThatIsCutOffEndsAStockWatchLate(t *testing.T) {
+	story(t, 3, func(r *rig) {
+		r.roundTrip = 600 * ms
+		r.addOthers("y")
+		w := r.gateway().watch("n", "")
+		time.Sleep(5 * time.Second)
+		r.strike("sss")
+		var wrong error
+		if time.Sleep(2400 * ms); !w.ended() {
+			wrong = errors.New("the watch is still open, and silent")
+		}
+		r.within(2600*ms, "the watch is ended", w.ended)
+		knownbug.Shows(t, wrong)
+	})
+}
