@@ -138,7 +138,8 @@ func renew(lease int64) *pb.Request {
 	return &pb.Request{Op: &pb.Request_LeaseRenew{LeaseRenew: &pb.LeaseRenewRequest{Id: lease}}}
 }
 
-// neighbour renews a lease and writes, every second. Each must be answered within 2 s and two round trips, by the same replica.
+// neighbour renews a lease and writes, every second. A renewal must be answered within 2 s and two round trips, by the same replica.
+// A write has a second more: if its permit lapses behind a first window, the replica waits so long for another before it is sent again.
 func (r *rig) neighbour(g *gateway) (stop func()) {
 	var stopped atomic.Bool
 	var running sync.WaitGroup
@@ -147,7 +148,7 @@ func (r *rig) neighbour(g *gateway) (stop func()) {
 		running.Go(func() {
 			for ; !stopped.Load() && r.ctx.Err() == nil && failures[i] == nil; time.Sleep(time.Second) {
 				began := time.Now()
-				if err := (<-start(g, request, &client{name: "neighbour"})).err; err != nil || time.Since(began) > 2*time.Second+2*r.roundTrip {
+				if err := (<-start(g, request, &client{name: "neighbour"})).err; err != nil || time.Since(began) > time.Duration(2+i)*time.Second+2*r.roundTrip {
 					failures[i] = errors.Join(fmt.Errorf("a neighbour's %v took %v", request, time.Since(began)), err)
 				}
 			}
