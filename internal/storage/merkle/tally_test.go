@@ -99,3 +99,24 @@ func TestADamagedTallyNeverGivesAWrongCount(t *testing.T) {
 		}
 	}
 }
+
+// The damage comes at each report of progress in turn, and makes a chunk's first record swallow its second.
+func TestDamageBetweenAChunksProofAndItsTallyGivesNoWrongCount(t *testing.T) {
+	const keys = 600
+	first := countedStore(keys)
+	blobs, _ := save(first.Snapshot())
+	for lead := range int64(20) {
+		s, _ := Load(Options{Key: testKey, ChunkSize: 128}, first.Root(), nil, blobs.source)
+		c, always := s.peek(s.slotOf(benchKey(nil, keys/2))), func() bool { return true }
+		s.Tally(nil, c.low, always)
+		s.Tally(c.high, nil, always)
+		records := c.records()
+		s.StartMeter(nil, 0)
+		s.Charge(reportEvery - 1 - lead)
+		s.meter.reportUpTo, s.meter.progress = 2*reportEvery, func() { records[1] += byte(firstRecord(records[firstRecord(records).size:]).size) }
+		s.Tally(c.low, c.high, always)
+		if count, known := s.Count(nil, nil); known && count != keys {
+			t.Errorf("after damage %d units of work in, it counts %d", lead, count)
+		}
+	}
+}
