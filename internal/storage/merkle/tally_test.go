@@ -103,13 +103,20 @@ func TestADamagedTallyNeverGivesAWrongCount(t *testing.T) {
 // The damage comes at each report of progress in turn, and makes a chunk's first record swallow its second.
 func TestDamageBetweenAChunksProofAndItsTallyGivesNoWrongCount(t *testing.T) {
 	const keys = 600
-	first := countedStore(keys)
+	options := Options{Key: testKey, ChunkSize: 256}
+	first := New(options)
+	for n := range uint64(keys) {
+		first.Put([]byte{byte(n >> 8), byte(n)}, []byte("value"))
+	}
 	blobs, _ := save(first.Snapshot())
 	for lead := range int64(20) {
-		s, _ := Load(Options{Key: testKey, ChunkSize: 128}, first.Root(), nil, blobs.source)
-		c, always := s.peek(s.slotOf(benchKey(nil, keys/2))), func() bool { return true }
+		s, _ := Load(options, first.Root(), nil, blobs.source)
+		c, always := s.peek(s.slotOf([]byte{1, 0})), func() bool { return true }
 		s.Tally(nil, c.low, always)
 		s.Tally(c.high, nil, always)
+		if _, known := s.Count(nil, nil); known || c.count() < 2 {
+			t.Fatal("the chunk is counted already, or has only one record")
+		}
 		records := c.records()
 		s.StartMeter(nil, 0)
 		s.Charge(reportEvery - 1 - lead)
