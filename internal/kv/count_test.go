@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
@@ -133,4 +134,17 @@ func TestSmallReadsCountALoadedStoreOnceAndAreNeverTooLarge(t *testing.T) {
 		}
 	}
 	r.expectCheapSmallReads()
+}
+
+func TestKnownBugOneUnsweptKeyMakesACountVisitItsWholeRange(t *testing.T) {
+	r := withTooManyToVisit(t)
+	r.must(grant(1, 60), leased("kz", 1))
+	r.fill(500, onLease(1, 1))
+	r.expect(&pb.LeaseRevokeRequest{Id: 1}, "LEASE_ENDING")
+	r.Tick(0)
+	var wrong error
+	if r.expect(smallReads[2], "of 20000"); r.spentReading.work > 10_000 {
+		wrong = fmt.Errorf("it took %d units of work", r.spentReading.work)
+	}
+	knownbug.Shows(t, wrong)
 }
