@@ -66,6 +66,15 @@ func (r *run) movedProducer(then *backup.Verified) (string, error) {
 	if listed.GetRetiredAt() > then.Index {
 		return "a producer has been retired since", nil
 	}
+	// No backup says whom its group had retired.
+	epochs, _, err := r.Epochs(r.ctx)
+	if err != nil {
+		return "", err
+	}
+	moment := client.Stamp{Epoch: then.Epoch, Index: then.Index}
+	if slices.ContainsFunc(epochs, func(e client.Epoch) bool { return e.Complete && moment.Before(e.Restored) }) {
+		return "the group was restored from a later backup, before which a producer may have come and gone", nil
+	}
 	// A client with limited rights is shown only its own producers, but the size of all.
 	state, err := r.state()
 	if err == nil && state.GetStatus().GetProducerBytes() != then.Produced.Bytes {

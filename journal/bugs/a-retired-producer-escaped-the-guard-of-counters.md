@@ -11,3 +11,7 @@
 **Test.** `TestACounterDoesNotGoBackAfterItsProducerHasComeAndGone`.
 
 **Cost.** The row is part of format 8. A retirement from before the upgrade is not known.
+
+**Since then.** A tester of that fix restored a later backup into a new group, which then knew of no retirement, and let an earlier backup put a counter back from 60 to 50.
+No backup has that row, and older ones never will. So the commands also refuse if the group's epochs show a restore of a later backup: `TestACounterDoesNotGoBackInAGroupThatWasRestoredFromALaterBackup`.
+Such a group now needs `--not-counters` for numbers from before that backup, even if it never had a producer.
