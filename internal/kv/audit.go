@@ -34,6 +34,14 @@ type auditor struct {
 
 func (a *auditor) begin() { a.label, a.loaded = nil, nil }
 
+// labelRead gives the current read a label with the time, unless it has one. That holds until the next request.
+func (a *auditor) labelRead() *pb.AuditLabel {
+	if a.label == nil {
+		a.label = a.host.Time()
+	}
+	return a.label
+}
+
 // takeLabel returns a request of a batch without its label, which holds until the next.
 func (a *auditor) takeLabel(request []byte) (rest []byte) {
 	a.label, rest = SplitLabel(request)

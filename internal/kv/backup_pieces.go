@@ -216,10 +216,7 @@ func (b *backupReader) timeOfRead() *pb.AuditLabel {
 	if !b.reading || b.host.Time == nil {
 		return nil
 	}
-	if b.audit.label == nil { // which holds until the next request
-		b.audit.label = b.host.Time()
-	}
-	return b.audit.label
+	return b.audit.labelRead()
 }
 
 // indexOf returns the index in an encoded response, which begins with its header. It allocates nothing.

@@ -28,7 +28,7 @@ var owners = map[string][]string{
 	"leaseKeeper":    {"leases"},
 	"recordKeeper":   {"records", "tombstones", "attachments"},
 	"sessionKeeper":  {"sessions", "buckets"},
-	"producerKeeper": {"producers", "producerShares"},
+	"producerKeeper": {"producers", "producerShares", "retirement"},
 	"groupKeeper":    {"proposals", "nextManifest", "revocations"},
 	"restoreKeeper":  {"restoration", "stagedAttachments", "stagedLeases", "stagedRecords", "stagedProducers"},
 	"salvage":        {"metadata", "records"},
