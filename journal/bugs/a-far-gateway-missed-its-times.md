@@ -14,4 +14,5 @@ After 1.7 s it ends the streams that rely on no evidence of a blackout. It opens
 
 **Cost.** A far gateway with such watches runs 2.5 barriers a second, where it ran fewer than one.
 
-**What is left.** Stock streams that require no leader still end up to 5 s after a far gateway is cut off. To ask its witnesses takes three round trips, and to end them sooner would end them in every blackout.
+**What is left.** The tester pauses a replica about 1.5 s after the gateway has begun to serve. Writes stalled for 2.6 to 2.7 s in three runs, and for 4.2 s in a fourth. Probably its warm link was still being opened; that was not traced.
+Stock streams that require no leader still end up to 5 s after a far gateway is cut off. To ask its witnesses takes three round trips, and to end them sooner would end them in every blackout.

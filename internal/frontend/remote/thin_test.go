@@ -12,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/lane"
+	"github.com/keelhaul/keelhaul/internal/frontend/watch"
 )
 
 func TestAWriteMayTakeSecondsToCrossItsLink(t *testing.T) {
@@ -252,4 +253,29 @@ func TestAShortCallDoesNotWaitForItsOwnClientsLongOnes(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAWatchThatIsBehindBeatsWhileChangesFillTheLink(t *testing.T) {
+	story(t, 1, func(r *rig) {
+		g, value := r.gatewayOver(125_000), strings.Repeat("v", 15_000)
+		for range 200 {
+			r.must(do(r.Backend, put("k", value)).err)
+		}
+		stream := g.broker.Open(r.ctx)
+		defer stream.Close()
+		stream.Beat()
+		r.must(stream.Create(watch.Spec{Key: []byte("k"), StartRevision: 2, Progress: true}))
+		r.running.Go(func() {
+			for ; r.ctx.Err() == nil; time.Sleep(150 * ms) {
+				do(r.Backend, put("k", value))
+			}
+		})
+		for first := time.Now(); time.Since(first) < 10*time.Second; {
+			began := time.Now()
+			_, err := stream.Next()
+			if r.must(err); time.Since(began) > 600*ms {
+				t.Fatal("it was silent for", time.Since(began))
+			}
+		}
+	})
 }

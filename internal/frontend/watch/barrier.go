@@ -68,6 +68,17 @@ func (b *Broker) report(due []*Stream, passed func()) {
 	})
 }
 
+// beatBehind has the streams beat whose watchers are all behind. Such a beat claims no progress, so it needs no barrier. At a
+// gateway that may wait for seconds behind changes, and its client would leave and begin again. It needs the mutex.
+func (b *Broker) beatBehind() {
+	for _, s := range b.restless {
+		if s.beats && len(s.behind) > 0 && len(s.behind) == len(s.watchers) {
+			s.reportDue = true
+			s.signal()
+		}
+	}
+}
+
 // schedule counts the time until the streams' next reports from a moment. It needs the mutex.
 func schedule(streams []*Stream, from time.Time) {
 	for _, s := range streams {

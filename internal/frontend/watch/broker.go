@@ -168,7 +168,7 @@ func (b *Broker) Check() error {
 // monitor runs the periodic work: it detects outages, ages cached pages and renews the clients'
 // shares. It also wakes the other goroutines, so that Check sees progress even in an idle broker.
 func (b *Broker) monitor() {
-	for sleep(b.life, pollInterval) == nil {
+	for polls := uint(0); sleep(b.life, pollInterval) == nil; polls++ {
 		if b.outage.poll(); b.remote != nil {
 			b.blackout.poll()
 		}
@@ -184,6 +184,9 @@ func (b *Broker) monitor() {
 		b.renewShares()
 		b.settle(time.Now())
 		b.shedIfLagging()
+		if b.remote != nil && polls%uint(beatInterval/pollInterval) == 0 && backend.InTouch(b.backend) {
+			b.beatBehind()
+		}
 		b.mutex.Unlock()
 	}
 }
