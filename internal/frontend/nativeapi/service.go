@@ -89,7 +89,7 @@ func (s *Service) Do(ctx context.Context, call *pb.Call) (*pb.Replies, error) {
 		reply.Wrapped = rejection(code, call.Wrapped)
 		return replies, nil
 	}
-	request.Arrived = time.Now()
+	request.Arrived, request.Sender = time.Now(), s.senderOf(ctx)
 	done := make(chan struct{})
 	caller := access.From(ctx)
 	caller.Submit(s.backend, request, func(answer backend.Reply, err error) {

@@ -47,6 +47,7 @@ type stream struct {
 	// serving ends with the stream, an outage or a revocation. It is nil before the first step.
 	serving context.Context
 	stop    context.CancelCauseFunc
+	sender  backend.Sender
 
 	// in is the latest message, whose calls from next on have not been started. inCost is its charge.
 	in           pb.Calls
@@ -95,6 +96,7 @@ func (s *Service) Handlers() map[string]func(*rpc.Call) rpc.Handler {
 // open sends the headers, unless the replica cannot serve.
 func (s *stream) open() {
 	s.serving, s.stop = s.service.broker.WhileServing(s.call.Context())
+	s.sender = s.service.senderOf(s.call.Context())
 	context.AfterFunc(s.serving, s.call.Wake)
 	if err := s.call.Caller().Err(); err != nil {
 		s.stop(err)
@@ -247,7 +249,7 @@ func (s *stream) start(call *pb.Call) bool {
 		s.charge(size)
 		s.mutex.Unlock()
 		p := newPending()
-		p.stream, p.id, p.size, request.Arrived = s, call.Id, size, s.arrived
+		p.stream, p.id, p.size, request.Arrived, request.Sender = s, call.Id, size, s.arrived, s.sender
 		s.call.Caller().Submit(s.service.backend, request, p.done)
 		return true
 	}

@@ -25,6 +25,8 @@ const (
 	// A write in its overtime gets a permit only within freshProof of a packet from its client. Any call that was prolonged
 	// ends if its client has been silent for longestSilence.
 	freshProof, longestSilence = 250 * time.Millisecond, 5 * time.Second
+	// A write ends once its client has missed a probe. After a cut, a socket that was closed answers before it repeats its hang-up.
+	missedProbe = 2 * time.Second
 )
 
 var (
@@ -56,7 +58,7 @@ func (c *call) proven(presence backend.Presence) backend.Presence {
 		silence = c.Client.Line.Silence()
 	}
 	switch {
-	case silence > longestSilence:
+	case silence > longestSilence, silence > missedProbe && c.once():
 		return backend.Gone
 	case c.once() && c.Client != nil && time.Now().After(c.overtime) && (!known || silence > freshProof):
 		return backend.Unheard

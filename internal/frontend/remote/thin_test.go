@@ -9,6 +9,7 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/lane"
@@ -278,4 +279,36 @@ func TestAWatchThatIsBehindBeatsWhileChangesFillTheLink(t *testing.T) {
 			}
 		}
 	})
+}
+
+// lateAfterCut reports whether a long write undoes its client's next. That client hangs up during a cut, after which
+// its machine answers probes, while its hang-up has yet to be sent again.
+func lateAfterCut(t *testing.T, lasts time.Duration) (late bool) {
+	story(t, 1, func(r *rig) {
+		g, writer := r.gatewayOver(16_000), new(client)
+		outcome := start(g, put("breaker", strings.Repeat("c", 200_000)), writer)
+		time.Sleep(10 * time.Second)
+		writer.cut.Store(new(time.Now()))
+		r.must(do(r.Backend, put("breaker", "open")).err)
+		time.Sleep(lasts)
+		writer.cut.Store(nil)
+		<-outcome
+		time.Sleep(5 * time.Second)
+		late = r.value("breaker") != "open"
+	})
+	return late
+}
+
+func TestALongWriteEndsOnceItsClientHasMissedAProbe(t *testing.T) {
+	if lateAfterCut(t, 2200*ms) {
+		t.Error("it applied late")
+	}
+}
+
+func TestKnownBugALongWriteOutlivesAHangUpThatAShortCutDelays(t *testing.T) {
+	var wrong error
+	if lateAfterCut(t, 500*ms) {
+		wrong = errors.New("it applied late")
+	}
+	knownbug.Shows(t, wrong)
 }
