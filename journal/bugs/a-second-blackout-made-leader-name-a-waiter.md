@@ -12,3 +12,6 @@
 **Test.** `TestAWaiterAtTheHeadIsNotNamedAfterASecondBlackoutButAHolderIs`.
 
 **Cost.** Such a key costs one more write and one more read, once. After a loss, a transaction of clientv3's that finds its own key also reads that key's note.
+
+**Since then.** The next tester found two more ways, for keys from before the first blackout. A refusal counted only if it was of the last loss, and a key that moved up between two losses passed for the leader with which the second opened.
+Now a refusal after any loss counts, and a key stays named only if it was first at every loss since it joined, as far as history shows: `TestAKeyThatMovedUpBetweenTwoBlackoutsIsNotNamed`.

@@ -94,7 +94,7 @@ func (ask Ask) Until(name []byte, front *v1.Response, mayBePlain bool) (time.Dur
 		return 0, err
 	case noted == nil:
 		return shortestPause, nil
-	case note == RefusalNote(loss), note == WaitingNote && !stale:
+	case isRefusal(note, epochs.GetEpochs()), note == WaitingNote && !stale:
 		return longestPause, nil
 	case note == SettledNote && !stale, note == 0 && mayBePlain:
 		return 0, nil
@@ -103,13 +103,8 @@ func (ask Ask) Until(name []byte, front *v1.Response, mayBePlain bool) (time.Dur
 	if left == 0 {
 		return 0, nil
 	}
-	if stale && noted.QueuedAt != WaitingNote { // the leader with which the epoch opened stays
-		then, err := ask.read(func() *v1.RangeRequest {
-			front := Front(name)
-			front.Revision = loss
-			return front
-		})
-		if bytes.Equal(then.GetKey(), found[0].Key) || err != nil && err != v1.Error_ERROR_COMPACTED {
+	if stale && noted.QueuedAt != WaitingNote {
+		if stays, err := ask.ledThroughLosses(name, found[0], epochs.GetEpochs()); stays || err != nil {
 			return 0, err
 		}
 	}
@@ -133,4 +128,36 @@ func (ask Ask) noted(key *v1.KeyValue, loss int64) (*v1.KeyValue, error) {
 		return nil, err
 	}
 	return &v1.KeyValue{QueuedAt: PlaceNote, LeaseTtl: then.LeaseTtl}, nil
+}
+
+// isRefusal reports whether a note is of a refusal after any loss. No call has won by such a key since.
+func isRefusal(note int64, epochs *v1.EpochsResponse) bool {
+	return slices.ContainsFunc(epochs.GetEpochs(), func(e *v1.Epoch) bool { return note == RefusalNote(int64(e.Index)) })
+}
+
+// ledThroughLosses reports whether a key is the leader with which the last loss opened. One that moved
+// up after an earlier loss is not, since no call wins by it, unless the history of that is gone.
+func (ask Ask) ledThroughLosses(name []byte, key *v1.KeyValue, epochs *v1.EpochsResponse) (bool, error) {
+	wasFirst := func(at uint64) (bool, error) {
+		then, err := ask.read(func() *v1.RangeRequest {
+			front := Front(name)
+			front.Revision = int64(at)
+			return front
+		})
+		return bytes.Equal(then.GetKey(), key.Key), err
+	}
+	last := epochs.LastLoss()
+	for _, e := range epochs.GetEpochs() {
+		if e.Index != last && (!e.Lossy || int64(e.Index) < key.CreateRevision) {
+			continue
+		}
+		switch first, err := wasFirst(e.Index); {
+		case err == v1.Error_ERROR_COMPACTED && e.Index != last:
+		case err == v1.Error_ERROR_COMPACTED:
+			return false, nil
+		case err != nil || !first:
+			return false, err
+		}
+	}
+	return true, nil
 }

@@ -128,3 +128,24 @@ func TestAWaiterAtTheHeadIsNotNamedAfterASecondBlackoutButAHolderIs(t *testing.T
 		}
 	}
 }
+
+func TestAKeyThatMovedUpBetweenTwoBlackoutsIsNotNamed(t *testing.T) {
+	for _, refused := range []bool{false, true} {
+		play(t, func(s *scene) {
+			holder, waiter := s.lease(10), s.lease(10)
+			s.postf("lock", lockBody, holder, 0).has(`"held":true`)
+			s.postf("lock", lockBody, waiter, 0).has(`"held":false`)
+			s.group.RollCall(0)
+			if s.group.RollCall(0); refused {
+				s.postf("lock", lockBody, waiter, 0).has(`"held":false`)
+			}
+			s.post("leader", `{"name":"l"}`).has(`"found":true`, `"token":"2"`)
+			s.postf("lease/revoke", `{"lease":%q}`, holder).has("200 ")
+			s.group.RollCall(0)
+			if s.post("leader", `{"name":"l"}`).has(`"found":false`); refused {
+				s.keep(12*time.Second, waiter)
+				s.post("leader", `{"name":"l"}`).has(`"found":false`)
+			}
+		})
+	}
+}
