@@ -63,7 +63,7 @@ func (r *run) movedProducer(then *backup.Verified) (string, error) {
 	if len(unseen) > 0 {
 		return fmt.Sprintf("the producer %s is not in this group, or is another client's", show(slices.Min(slices.Collect(maps.Keys(unseen))))), nil
 	}
-	if listed.GetRetiredAt() > then.Index {
+	if retired := listed.GetRetiredAt(); retired > then.Index || retired != 0 && then.Group != r.Group() { // whose indexes say nothing here
 		return "a producer has been retired since", nil
 	}
 	// No backup says whom its group had retired.

@@ -49,6 +49,21 @@ func TestACounterDoesNotGoBackAfterItsProducerHasComeAndGone(t *testing.T) {
 	expect(t, "restore late --prefix meter/ --replace", "created 0 keys, changed 1 and deleted 0")
 }
 
+func TestACounterDoesNotGoBackToAnotherGroupsBackupAfterARetirement(t *testing.T) {
+	startGroup(t)
+	t.Chdir(t.TempDir())
+	for range 10 {
+		expect(t, "put meter/7 50", "OK.*")
+	}
+	expect(t, "backup b", "saved.*")
+	report := strings.Fields(expect(t, "restore b --check", "intact.*"))
+	startGroup(t)
+	for _, line := range []string{"add meter/7 60 --producer batch --sequence 1", "producer retire batch"} {
+		expect(t, line, "[^e].*")
+	}
+	expect(t, "restore b --prefix meter/ --replace --from-group "+report[len(report)-1], "error: nothing was changed.* a producer has been retired.*")
+}
+
 // counting has a reading added just before the first transaction.
 type counting struct {
 	backend.Backend

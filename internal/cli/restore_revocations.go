@@ -88,6 +88,9 @@ func (v *revocations) giveAlone(r *run, from *source) (err error) {
 func (v *revocations) giveFirst(r *run, from *source, verified *backup.Verified) error {
 	lists, unread := listsOf(from, verified)
 	if errors.Is(unread, errNoList) && r.needsNoList(verified.Group) {
+		if r.config.TLS != nil && verified.Group != r.Group() {
+			r.warn("the backup does not say whom its group had revoked: if that group had this one's authority, revoke them again")
+		}
 		return nil
 	}
 	failure := v.give(r, lists)
@@ -112,7 +115,7 @@ func (v *revocations) giveFirst(r *run, from *source, verified *backup.Verified)
 		`To go on without what is missing, repeat your latest "keelhaul cert revoke" commands for this group, and add --ignore-missing-revocations`, missing.Error())
 }
 
-// needsNoList reports whether this group is known to lose nothing by a backup that has no list: it is the backup's
+// needsNoList reports whether this group may take a backup that has no list: it is the backup's
 // own group, or was made with an authority of its own. A reserve, or a group that has kept an authority, may lack some lines.
 func (r *run) needsNoList(backupsGroup uint64) bool {
 	if r.config.ForReserve {

@@ -10,6 +10,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/format"
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
@@ -277,4 +279,20 @@ func BenchmarkAddsOfProducers(b *testing.B) {
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(sent), "ns/add")
 		})
 	}
+}
+
+// The commands would then let an earlier backup put that producer's counter back.
+func TestKnownBugARetirementFromBeforeFormat8LeavesNoTrace(t *testing.T) {
+	r := newRig(t, Limits{})
+	r.must(once("job", 1, add("count", 10)))
+	r.applyBy(format.Rules7, batchOf(retire("job")))
+	listed := r.must(producersNamed("")).GetProducerList()
+	if len(listed.Producers) > 0 {
+		t.Fatal("it was not retired")
+	}
+	var wrong error
+	if listed.RetiredAt == 0 {
+		wrong = fmt.Errorf("the group lists %v", listed)
+	}
+	knownbug.Shows(t, wrong)
 }

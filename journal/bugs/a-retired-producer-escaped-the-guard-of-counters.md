@@ -15,3 +15,6 @@
 **Since then.** A tester of that fix restored a later backup into a new group, which then knew of no retirement, and let an earlier backup put a counter back from 60 to 50.
 No backup has that row, and older ones never will. So the commands also refuse if the group's epochs show a restore of a later backup: `TestACounterDoesNotGoBackInAGroupThatWasRestoredFromALaterBackup`.
 Such a group now needs `--not-counters` for numbers from before that backup, even if it never had a producer.
+
+The next tester showed that the row was also compared with an index of another group's. Any retirement now counts against another group's backup: `TestACounterDoesNotGoBackToAnotherGroupsBackupAfterARetirement`.
+A retirement from before format 8 left no row, and is open. To refuse every earlier backup that has a number would stop plain restores of setpoints in groups that never had a producer.

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/kv/backup"
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 )
@@ -38,16 +40,7 @@ func TestABackupTakesItsRevocationsToTheReserve(t *testing.T) {
 
 func TestAReserveWaitsForRevocationsThatACopyLacks(t *testing.T) {
 	north, south, file := sites(t, cluster.Options{Replicas: 1, TLS: true})
-	earlier, opened := file+".earlier", must(os.Open(file))
-	defer opened.Close()
-	must(backup.Save(earlier, func(yield func(*pb.Page, error) bool) {
-		for page, err := range backup.Read(opened) {
-			must(0, err)
-			if page.HasRevocations = false; !yield(page, nil) {
-				return
-			}
-		}
-	}))
+	earlier := withoutList(file)
 	south.refuses("no key was changed", "restore", earlier, "--take-over")
 	south.waits(file)
 	south.run("restore", earlier, "--take-over", "--ignore-missing-revocations")
@@ -89,4 +82,36 @@ func TestATakeoverDoesNotShutItselfOut(t *testing.T) {
 	south.refuses("revokes the certificate in --cert", "restore", file+".later", "--take-over")
 	south.waits(file)
 	north.run("restore", file+".later", "--take-over", endpointsOf(south))
+}
+
+// withoutList copies a backup as a program that knew of no revocations would have written it.
+func withoutList(file string) string {
+	earlier, opened := file+".earlier", must(os.Open(file))
+	defer opened.Close()
+	must(backup.Save(earlier, func(yield func(*pb.Page, error) bool) {
+		for page, err := range backup.Read(opened) {
+			must(0, err)
+			if page.HasRevocations = false; !yield(page, nil) {
+				return
+			}
+		}
+	}))
+	return earlier
+}
+
+func TestKnownBugAnEarlierBackupOfASpareGoesBackWithoutItsRevocations(t *testing.T) {
+	north, file := start(t, cluster.Options{Replicas: 1, TLS: true}), filepath.Join(t.TempDir(), "backup")
+	north.run("cert", "issue", "thief", "--all", "--dir", north.Dir())
+	spare := start(t, cluster.Options{Replicas: 1, TLS: true, Authority: north.Dir()})
+	spare.run("cert", "revoke", "thief", "--dir", spare.Dir())
+	spare.run("backup", file)
+	output, err := north.command("restore", withoutList(file)).CombinedOutput()
+	if !strings.Contains(string(output), "revoke them again") {
+		t.Fatalf("it says nothing of revocations: %s", output)
+	}
+	var wrong error
+	if keys := filepath.Join(north.Dir(), "keys", "thief", "client"); err == nil && north.command("put", "k", "v", "--cert", keys+".crt", "--key", keys+".key").Run() == nil {
+		wrong = errors.New("the restore succeeded, and the revoked client writes")
+	}
+	knownbug.Shows(t, wrong)
 }
