@@ -15,3 +15,4 @@
 
 **Since then.** The next tester found two more ways, for keys from before the first blackout. A refusal counted only if it was of the last loss, and a key that moved up between two losses passed for the leader with which the second opened.
 Now a refusal after any loss counts, and a key stays named only if it was first at every loss since it joined, as far as history shows: `TestAKeyThatMovedUpBetweenTwoBlackoutsIsNotNamed`.
+A key that says that it waits is not named after the wait either. So if an epoch loses just the write that replaced that note, its holder goes unnamed.

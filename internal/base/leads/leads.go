@@ -94,7 +94,7 @@ func (ask Ask) Until(name []byte, front *v1.Response, mayBePlain bool) (time.Dur
 		return 0, err
 	case noted == nil:
 		return shortestPause, nil
-	case isRefusal(note, epochs.GetEpochs()), note == WaitingNote && !stale:
+	case isRefusal(note, epochs.GetEpochs()), note == WaitingNote:
 		return longestPause, nil
 	case note == SettledNote && !stale, note == 0 && mayBePlain:
 		return 0, nil
@@ -103,7 +103,7 @@ func (ask Ask) Until(name []byte, front *v1.Response, mayBePlain bool) (time.Dur
 	if left == 0 {
 		return 0, nil
 	}
-	if stale && noted.QueuedAt != WaitingNote {
+	if stale {
 		if stays, err := ask.ledThroughLosses(name, found[0], epochs.GetEpochs()); stays || err != nil {
 			return 0, err
 		}

@@ -124,6 +124,8 @@ func TestAWaiterAtTheHeadIsNotNamedAfterASecondBlackoutButAHolderIs(t *testing.T
 				}
 				s.group.RollCall(0)
 				s.post("leader", `{"name":"l"}`).has(fmt.Sprintf(`"found":%v`, holds))
+				s.keep(12*time.Second, lease)
+				s.post("leader", `{"name":"l"}`).has(fmt.Sprintf(`"found":%v`, holds))
 			})
 		}
 	}
