@@ -63,7 +63,8 @@ func (r *run) movedProducer(then *backup.Verified) (string, error) {
 	if len(unseen) > 0 {
 		return fmt.Sprintf("the producer %s is not in this group, or is another client's", show(slices.Min(slices.Collect(maps.Keys(unseen))))), nil
 	}
-	if retired := listed.GetRetiredAt(); retired > then.Index || retired != 0 && then.Group != r.Group() { // whose indexes say nothing here
+	// A retirement takes no index, so one at the moment's own may have come after it. Another group's indexes say nothing.
+	if retired := listed.GetRetiredAt(); retired != 0 && (retired >= then.Index || then.Group != r.Group()) {
 		return "a producer has been retired since", nil
 	}
 	// No backup says whom its group had retired.

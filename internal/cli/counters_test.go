@@ -42,11 +42,13 @@ func TestACounterDoesNotGoBackWithoutItsProducers(t *testing.T) {
 func TestACounterDoesNotGoBackAfterItsProducerHasComeAndGone(t *testing.T) {
 	startGroup(t)
 	t.Chdir(t.TempDir())
-	for _, line := range []string{"put meter/7 50", "backup early", "add meter/7 10 --producer batch --sequence 1", "producer retire batch", "backup late", "put meter/7 0"} {
+	for _, line := range []string{"put meter/7 50", "backup early", "add meter/7 10 --producer batch --sequence 1", "backup tied", "producer retire batch", "put other v", "backup late", "put meter/7 0"} {
 		expect(t, line, "[^e].*")
 	}
 	expect(t, "restore early --prefix meter/ --replace", "error: nothing was changed.* a producer has been retired since.*")
 	expect(t, "restore late --prefix meter/ --replace", "created 0 keys, changed 1 and deleted 0")
+	expect(t, "add meter/7 10 --producer batch --sequence 1", "70")
+	expect(t, "restore tied --prefix meter/ --replace", "error: nothing was changed.* a producer has been retired since.*")
 }
 
 func TestACounterDoesNotGoBackToAnotherGroupsBackupAfterARetirement(t *testing.T) {

@@ -17,4 +17,5 @@ No backup has that row, and older ones never will. So the commands also refuse i
 Such a group now needs `--not-counters` for numbers from before that backup, even if it never had a producer.
 
 The next tester showed that the row was also compared with an index of another group's. Any retirement now counts against another group's backup: `TestACounterDoesNotGoBackToAnotherGroupsBackupAfterARetirement`.
+A retirement takes no index, so one that was the first write after a backup escaped too. One at the backup's own index now counts, even if it came just before.
 A retirement from before format 8 left no row, and is open. To refuse every earlier backup that has a number would stop plain restores of setpoints in groups that never had a producer.

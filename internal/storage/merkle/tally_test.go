@@ -102,11 +102,16 @@ func TestADamagedTallyNeverGivesAWrongCount(t *testing.T) {
 
 // The damage comes at each report of progress in turn, and makes a chunk's first record swallow its second.
 func TestDamageBetweenAChunksProofAndItsTallyGivesNoWrongCount(t *testing.T) {
+	damageBeforeTally(t, "value", func(records []byte) { records[1] += byte(firstRecord(records[firstRecord(records).size:]).size) })
+	damageBeforeTally(t, "twelve bytes", func(records []byte) { records[1] ^= 16 }) // A proof mends one bit, and does not refuse it.
+}
+
+func damageBeforeTally(t *testing.T, value string, damage func(records []byte)) {
 	const keys = 600
 	options := Options{Key: testKey, ChunkSize: 256}
 	first := New(options)
 	for n := range uint64(keys) {
-		first.Put([]byte{byte(n >> 8), byte(n)}, []byte("value"))
+		first.Put([]byte{byte(n >> 8), byte(n)}, []byte(value))
 	}
 	blobs, _ := save(first.Snapshot())
 	for lead := range int64(20) {
@@ -120,7 +125,7 @@ func TestDamageBetweenAChunksProofAndItsTallyGivesNoWrongCount(t *testing.T) {
 		records := c.records()
 		s.StartMeter(nil, 0)
 		s.Charge(reportEvery - 1 - lead)
-		s.meter.reportUpTo, s.meter.progress = 2*reportEvery, func() { records[1] += byte(firstRecord(records[firstRecord(records).size:]).size) }
+		s.meter.reportUpTo, s.meter.progress = 2*reportEvery, func() { damage(records) }
 		s.Tally(c.low, c.high, always)
 		if count, known := s.Count(nil, nil); known && count != keys {
 			t.Errorf("after damage %d units of work in, it counts %d", lead, count)
