@@ -9,6 +9,7 @@ Three pages sum up the runs until `ad3443f`: [the 77 promises](2027-01-07-the-77
 | date | page | commit | outcome |
 | --- | --- | --- | --- |
 | | **The promises** | | |
+| 2027-01-10 | [A second tester's attempts on revert, restore and renewals](2027-01-10-attempts-to-break-the-second-fixes-to-tools-and-renewals.md) | `521a31ad` | Three more ways past the guard on counters; no wrong key in `revert`, and no overlap in 1,643 holds |
 | 2027-01-10 | [A second tester's attempts on the mended gateways and locks](2027-01-10-attempts-to-break-the-proof-of-a-client.md) | `521a31ad` | **A cancelled native write landed late,** and two blackouts named a refused key; 1,196 writes held |
 | 2027-01-10 | [Attempts on format 8 and its state machine](2027-01-10-attempts-to-break-format-8-and-the-mended-state.md) | `e392a72d` | No loss or wrong count, and earlier disks opened whole; **a restore forgot that a producer was retired** |
 | 2027-01-10 | [Attempts to break the fixes to gateways, locks and clients](2027-01-10-attempts-to-break-the-slices-and-the-mended-locks.md) | `77943778` | **The slices let a long write land after its client had gone,** and a second blackout named a waiter |
