@@ -46,6 +46,26 @@ This was `59f1a8b7`, begun while the first was ending, beside the same eight job
 Linux shares a core by session first, so each other job had as much weight on its three cores as the whole gate had on 32. The three tests of `test/boots` took 348 s there, and passed in 36 s on quieter cores ten minutes later.
 Starvation is the presumed cause, and was not traced. No test was changed. So run the gate on a machine that does nothing else.
 
+## The third run
+
+This was `521a31ad`, on 28 cores and so in three lanes, with two testers on the other four cores. It passed in **21 minutes**, of which the steps with real clocks took 14.
+
+| step | seconds | began at | | step | seconds | began at |
+| --- | --- | --- | --- | --- | --- | --- |
+| `test` | 534 | 3 | | `sim` | 693 | 3 |
+| `race` | 318 | 3 | | `mutants` | 516 | 696 |
+| `heavy` | 275 | 3 | | `stories` | 1,256 | 3 |
+| `32bit` | 254 | 278 | | `spec` | 1,254 | 3 |
+| `security` | 313 | 321 | | `lint` | 418 | 3 |
+| `libraries` | 245 | 532 | | `deploy` | 329 | 421 |
+| `race-commands` | 201 | 537 | | `fuzz` | 104 | 750 |
+| `clients` | 198 | 634 | | `judges` | 21 | 854 |
+| `short` | 113 | 738 | | | | |
+| `differential` | 42 | 777 | | | | |
+| `browser` | 18 | 819 | | | | |
+
+The machine was full throughout, so a quicker gate now needs less computing. The whole gate has not been run on two cores since this change.
+
 ## Nothing was dropped
 
 `test` was split into `stories`, `security` and the rest, which is computed as all packages but those. In the first run's log the three name the same 102 packages as `go list ./...`, and `race` the same 45 as before.
