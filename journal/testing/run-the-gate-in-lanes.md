@@ -41,10 +41,10 @@ This was `59f1a8b7`, begun while the first was ending, beside the same eight job
 | `cmd/keelhaul` under the race detector | It was in its last test when its ten minutes ended. |
 | `TestRealGroup` | Recovery took 41.6 s, and a watch was 21 s behind. No answer was wrong. |
 | `TestHungDiskDoesNotHoldUpAReset`, `TestShortPauseOfTheSurvivorLateInARefillLosesNothing`, `TestWatchedDeletionOfManyKeys` | Each missed a time. |
-| `TestGiveUpAfterEndsAWait` | With `give_up_after` at 5 s, the group opened a second lossy epoch, 52 s after the first. |
+| `TestGiveUpAfterEndsAWait` | It found two resets, and not one. [The first was the group's founding](../bugs/a-test-counted-a-slow-founding-as-a-second-reset.md). |
 
 Linux shares a core by session first, so each other job had as much weight on its three cores as the whole gate had on 32. The three tests of `test/boots` took 348 s there, and passed in 36 s on quieter cores ten minutes later.
-Starvation is the presumed cause, and was not traced. No test was changed. So run the gate on a machine that does nothing else.
+Starvation is the presumed cause, and was traced only for the last. So run the gate on a machine that does nothing else.
 
 ## The third run
 
@@ -64,6 +64,7 @@ This was `521a31ad`, on 28 cores and so in three lanes, with two testers on the 
 | `differential` | 42 | 777 | | | | |
 | `browser` | 18 | 819 | | | | |
 
+A fourth run, of `fa45a7e6` in four lanes on an idle machine, also took 21 minutes, and failed only on that test of `give_up_after`.
 The machine was full throughout, so a quicker gate now needs less computing. The whole gate has not been run on two cores since this change.
 
 ## Nothing was dropped

@@ -43,7 +43,8 @@ func TestReplacingTheDeadEndsAWaitInANewEpoch(t *testing.T) {
 }
 
 func TestGiveUpAfterEndsAWait(t *testing.T) {
-	g := startGroup(t, cluster.Options{Replicas: 9, GiveUpAfter: 5 * time.Second})
+	g := startGroup(t, nine)
+	g.GiveUpAfter(5 * time.Second)
 	g.cutPower(seats(6, 9))
 	g.keptEverything(seats(1, 5), oneReset)
 }

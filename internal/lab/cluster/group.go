@@ -19,6 +19,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/config"
@@ -77,6 +78,8 @@ type Group struct {
 	life     context.Context
 	stop     context.CancelFunc
 	managers sync.WaitGroup
+	// giveUpAfter begins as that of the options.
+	giveUpAfter atomic.Int64
 }
 
 // Start makes a new group and starts it. It does not wait for it to serve.
@@ -86,6 +89,7 @@ func Start(options Options) (_ *Group, err error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	g := &Group{options: options, life: ctx, stop: stop}
+	g.GiveUpAfter(options.GiveUpAfter)
 	defer func() {
 		if err != nil {
 			g.Close()
@@ -135,6 +139,10 @@ func Start(options Options) (_ *Group, err error) {
 	}
 	return g, nil
 }
+
+// GiveUpAfter sets that flag for each replica's next start. A new group that has it from the
+// first gives up on a replica that starts slowly, and so begins with a reset.
+func (g *Group) GiveUpAfter(wait time.Duration) { g.giveUpAfter.Store(int64(wait)) }
 
 func (g *Group) startSeat(s *seat) (err error) {
 	if s.log, err = os.Create(filepath.Join(g.options.Logs, s.Name+".log")); err != nil {

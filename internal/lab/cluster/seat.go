@@ -74,8 +74,8 @@ func (g *Group) commandLine(s *seat) []string {
 	if !g.noRunDir {
 		args = append(args, "--run-dir", s.RunDir)
 	}
-	if g.options.GiveUpAfter > 0 {
-		args = append(args, "--give-up-after", g.options.GiveUpAfter.String())
+	if wait := time.Duration(g.giveUpAfter.Load()); wait > 0 {
+		args = append(args, "--give-up-after", wait.String())
 	}
 	if g.options.Command != nil {
 		args = g.options.Command(s.number, s.Replica, args)
