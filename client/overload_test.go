@@ -82,7 +82,7 @@ func TestALeaseAndAPlaceInAQueueOutlastAnOverload(t *testing.T) {
 		var refused atomic.Int64
 		g.Set(faults{Instead: backendtest.Overloaded{Backend: g.Backend, Rule: func(backend.Request) error {
 			refused.Add(1)
-			return backend.ErrFinal
+			return backend.ErrOverloaded
 		}}})
 		time.Sleep(ttl - 2500*time.Millisecond)
 		if sent := refused.Load(); sent < 3 || sent > 16 {

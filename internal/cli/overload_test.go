@@ -17,7 +17,7 @@ func TestCommandsWaitOutAnOverload(t *testing.T) {
 	var calls atomic.Int64
 	g.Set(nativetest.Faults{Instead: backendtest.Overloaded{Backend: g.Backend, Rule: func(backend.Request) error {
 		if calls.Add(1) <= 5 { // which is more than a controller's client repeats
-			return backend.ErrFinal
+			return backend.ErrOverloaded
 		}
 		return nil
 	}}})

@@ -31,10 +31,6 @@ const (
 	Fate_FATE_AGAIN Fate = 2
 	// The client may.
 	Fate_FATE_REFUSED Fate = 3
-	// The group has too much to do. That has lasted, or it has yet to read its disks, so the client should not retry soon.
-	Fate_FATE_OVERLOADED Fate = 4
-	Fate_FATE_FINAL      Fate = 5
-	Fate_FATE_COLD       Fate = 6
 )
 
 // Enum value maps for Fate.
@@ -44,18 +40,12 @@ var (
 		1: "FATE_UNKNOWN",
 		2: "FATE_AGAIN",
 		3: "FATE_REFUSED",
-		4: "FATE_OVERLOADED",
-		5: "FATE_FINAL",
-		6: "FATE_COLD",
 	}
 	Fate_value = map[string]int32{
-		"FATE_ANSWERED":   0,
-		"FATE_UNKNOWN":    1,
-		"FATE_AGAIN":      2,
-		"FATE_REFUSED":    3,
-		"FATE_OVERLOADED": 4,
-		"FATE_FINAL":      5,
-		"FATE_COLD":       6,
+		"FATE_ANSWERED": 0,
+		"FATE_UNKNOWN":  1,
+		"FATE_AGAIN":    2,
+		"FATE_REFUSED":  3,
 	}
 )
 
@@ -704,13 +694,15 @@ type Outcome struct {
 	// A wrapped Response, if it was answered.
 	Wrapped []byte `protobuf:"bytes,2,opt,name=wrapped,proto3" json:"wrapped,omitempty"`
 	Fate    Fate   `protobuf:"varint,3,opt,name=fate,proto3,enum=keelhaul.v1.Fate" json:"fate,omitempty"`
-	// For any other fate: that in words, and a checksum that ties it to the request.
+	// For any other fate: that in words, unless they are the refusal's own, and a checksum that ties it to the request.
 	Reason string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	Check  uint64 `protobuf:"fixed64,5,opt,name=check,proto3" json:"check,omitempty"`
 	// The wrapped response has come in slices.
 	Sliced bool `protobuf:"varint,6,opt,name=sliced,proto3" json:"sliced,omitempty"`
 	// The seal of this reply and of later ones, as in Replies.
-	Seal          []byte `protobuf:"bytes,7,opt,name=seal,proto3" json:"seal,omitempty"`
+	Seal []byte `protobuf:"bytes,7,opt,name=seal,proto3" json:"seal,omitempty"`
+	// With FATE_AGAIN and FATE_REFUSED: which rule refused the call.
+	Refusal       Refusal `protobuf:"varint,8,opt,name=refusal,proto3,enum=keelhaul.v1.Refusal" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -792,6 +784,13 @@ func (x *Outcome) GetSeal() []byte {
 		return x.Seal
 	}
 	return nil
+}
+
+func (x *Outcome) GetRefusal() Refusal {
+	if x != nil {
+		return x.Refusal
+	}
+	return Refusal_REFUSAL_OTHER
 }
 
 type Standing struct {
@@ -1152,7 +1151,7 @@ var File_keelhaul_v1_gateway_proto protoreflect.FileDescriptor
 
 const file_keelhaul_v1_gateway_proto_rawDesc = "" +
 	"\n" +
-	"\x19keelhaul/v1/gateway.proto\x12\vkeelhaul.v1\"\x81\x03\n" +
+	"\x19keelhaul/v1/gateway.proto\x12\vkeelhaul.v1\x1a\x19keelhaul/v1/refusal.proto\"\x81\x03\n" +
 	"\x06Upward\x12(\n" +
 	"\x05marks\x18\x01 \x01(\v2\x12.keelhaul.v1.MarksR\x05marks\x123\n" +
 	"\tenvelopes\x18\x02 \x03(\v2\x15.keelhaul.v1.EnvelopeR\tenvelopes\x12\x12\n" +
@@ -1205,7 +1204,7 @@ const file_keelhaul_v1_gateway_proto_rawDesc = "" +
 	"\vSealedIndex\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04seal\x18\x03 \x01(\fR\x04seal\"\xb4\x01\n" +
+	"\x04seal\x18\x03 \x01(\fR\x04seal\"\xe4\x01\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awrapped\x18\x02 \x01(\fR\awrapped\x12%\n" +
@@ -1213,7 +1212,8 @@ const file_keelhaul_v1_gateway_proto_rawDesc = "" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x14\n" +
 	"\x05check\x18\x05 \x01(\x06R\x05check\x12\x16\n" +
 	"\x06sliced\x18\x06 \x01(\bR\x06sliced\x12\x12\n" +
-	"\x04seal\x18\a \x01(\fR\x04seal\"\xfe\x02\n" +
+	"\x04seal\x18\a \x01(\fR\x04seal\x12.\n" +
+	"\arefusal\x18\b \x01(\x0e2\x14.keelhaul.v1.RefusalR\arefusal\"\xfe\x02\n" +
 	"\bStanding\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x14\n" +
 	"\x05check\x18\x02 \x01(\tR\x05check\x12\x12\n" +
@@ -1242,17 +1242,13 @@ const file_keelhaul_v1_gateway_proto_rawDesc = "" +
 	"\rReportRequest\x12\x1a\n" +
 	"\blistings\x18\x01 \x01(\fR\blistings\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\bR\x04last\"\x10\n" +
-	"\x0eReportResponse*\x81\x01\n" +
+	"\x0eReportResponse*S\n" +
 	"\x04Fate\x12\x11\n" +
 	"\rFATE_ANSWERED\x10\x00\x12\x10\n" +
 	"\fFATE_UNKNOWN\x10\x01\x12\x0e\n" +
 	"\n" +
 	"FATE_AGAIN\x10\x02\x12\x10\n" +
-	"\fFATE_REFUSED\x10\x03\x12\x13\n" +
-	"\x0fFATE_OVERLOADED\x10\x04\x12\x0e\n" +
-	"\n" +
-	"FATE_FINAL\x10\x05\x12\r\n" +
-	"\tFATE_COLD\x10\x062\xc5\x01\n" +
+	"\fFATE_REFUSED\x10\x03\"\x04\b\x04\x10\x062\xc5\x01\n" +
 	"\bGateways\x126\n" +
 	"\x04Link\x12\x13.keelhaul.v1.Upward\x1a\x15.keelhaul.v1.Downward(\x010\x01\x12>\n" +
 	"\x05Judge\x12\x19.keelhaul.v1.JudgeRequest\x1a\x1a.keelhaul.v1.JudgeResponse\x12A\n" +
@@ -1286,6 +1282,7 @@ var file_keelhaul_v1_gateway_proto_goTypes = []any{
 	(*JudgeResponse)(nil),  // 10: keelhaul.v1.JudgeResponse
 	(*ReportRequest)(nil),  // 11: keelhaul.v1.ReportRequest
 	(*ReportResponse)(nil), // 12: keelhaul.v1.ReportResponse
+	(Refusal)(0),           // 13: keelhaul.v1.Refusal
 }
 var file_keelhaul_v1_gateway_proto_depIdxs = []int32{
 	4,  // 0: keelhaul.v1.Upward.marks:type_name -> keelhaul.v1.Marks
@@ -1297,17 +1294,18 @@ var file_keelhaul_v1_gateway_proto_depIdxs = []int32{
 	7,  // 6: keelhaul.v1.Downward.outcomes:type_name -> keelhaul.v1.Outcome
 	2,  // 7: keelhaul.v1.Downward.slices:type_name -> keelhaul.v1.Slices
 	0,  // 8: keelhaul.v1.Outcome.fate:type_name -> keelhaul.v1.Fate
-	1,  // 9: keelhaul.v1.Gateways.Link:input_type -> keelhaul.v1.Upward
-	9,  // 10: keelhaul.v1.Gateways.Judge:input_type -> keelhaul.v1.JudgeRequest
-	11, // 11: keelhaul.v1.Gateways.Report:input_type -> keelhaul.v1.ReportRequest
-	5,  // 12: keelhaul.v1.Gateways.Link:output_type -> keelhaul.v1.Downward
-	10, // 13: keelhaul.v1.Gateways.Judge:output_type -> keelhaul.v1.JudgeResponse
-	12, // 14: keelhaul.v1.Gateways.Report:output_type -> keelhaul.v1.ReportResponse
-	12, // [12:15] is the sub-list for method output_type
-	9,  // [9:12] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	13, // 9: keelhaul.v1.Outcome.refusal:type_name -> keelhaul.v1.Refusal
+	1,  // 10: keelhaul.v1.Gateways.Link:input_type -> keelhaul.v1.Upward
+	9,  // 11: keelhaul.v1.Gateways.Judge:input_type -> keelhaul.v1.JudgeRequest
+	11, // 12: keelhaul.v1.Gateways.Report:input_type -> keelhaul.v1.ReportRequest
+	5,  // 13: keelhaul.v1.Gateways.Link:output_type -> keelhaul.v1.Downward
+	10, // 14: keelhaul.v1.Gateways.Judge:output_type -> keelhaul.v1.JudgeResponse
+	12, // 15: keelhaul.v1.Gateways.Report:output_type -> keelhaul.v1.ReportResponse
+	13, // [13:16] is the sub-list for method output_type
+	10, // [10:13] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_keelhaul_v1_gateway_proto_init() }
@@ -1315,6 +1313,7 @@ func file_keelhaul_v1_gateway_proto_init() {
 	if File_keelhaul_v1_gateway_proto != nil {
 		return
 	}
+	file_keelhaul_v1_refusal_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

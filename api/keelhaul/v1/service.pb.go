@@ -228,7 +228,9 @@ type Reply struct {
 	// In a watch: the voters, as in Replies. This replica may be cut off, and not know of later ones.
 	Voters []*Member `protobuf:"bytes,8,rep,name=voters,proto3" json:"voters,omitempty"`
 	// With busy: the overload has lasted. Repeat few such calls, and not soon.
-	Overloaded    bool `protobuf:"varint,9,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
+	Overloaded bool `protobuf:"varint,9,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
+	// With FAILURE_REFUSED: which rule refused the call.
+	Refusal       Refusal `protobuf:"varint,10,opt,name=refusal,proto3,enum=keelhaul.v1.Refusal" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -324,6 +326,13 @@ func (x *Reply) GetOverloaded() bool {
 		return x.Overloaded
 	}
 	return false
+}
+
+func (x *Reply) GetRefusal() Refusal {
+	if x != nil {
+		return x.Refusal
+	}
+	return Refusal_REFUSAL_OTHER
 }
 
 type Replies struct {
@@ -922,7 +931,7 @@ var File_keelhaul_v1_service_proto protoreflect.FileDescriptor
 
 const file_keelhaul_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x19keelhaul/v1/service.proto\x12\vkeelhaul.v1\"S\n" +
+	"\x19keelhaul/v1/service.proto\x12\vkeelhaul.v1\x1a\x19keelhaul/v1/refusal.proto\"S\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awrapped\x18\x02 \x01(\fR\awrapped\x12!\n" +
@@ -932,7 +941,7 @@ const file_keelhaul_v1_service_proto_rawDesc = "" +
 	"\x05seals\x18\x02 \x03(\fR\x05seals\x12&\n" +
 	"\x0fnotify_after_ms\x18\x03 \x01(\rR\rnotifyAfterMs\x12\x1d\n" +
 	"\n" +
-	"seen_index\x18\x04 \x01(\x04R\tseenIndex\"\x8c\x02\n" +
+	"seen_index\x18\x04 \x01(\x04R\tseenIndex\"\xbc\x02\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awrapped\x18\x02 \x01(\fR\awrapped\x12.\n" +
@@ -944,7 +953,9 @@ const file_keelhaul_v1_service_proto_rawDesc = "" +
 	"\x06voters\x18\b \x03(\v2\x13.keelhaul.v1.MemberR\x06voters\x12\x1e\n" +
 	"\n" +
 	"overloaded\x18\t \x01(\bR\n" +
-	"overloaded\"\xb2\x01\n" +
+	"overloaded\x12.\n" +
+	"\arefusal\x18\n" +
+	" \x01(\x0e2\x14.keelhaul.v1.RefusalR\arefusal\"\xb2\x01\n" +
 	"\aReplies\x12,\n" +
 	"\areplies\x18\x01 \x03(\v2\x12.keelhaul.v1.ReplyR\areplies\x12\x12\n" +
 	"\x04seal\x18\x02 \x01(\fR\x04seal\x12\x1c\n" +
@@ -1025,36 +1036,38 @@ var file_keelhaul_v1_service_proto_goTypes = []any{
 	(*TopRequest)(nil),      // 11: keelhaul.v1.TopRequest
 	(*TopResponse)(nil),     // 12: keelhaul.v1.TopResponse
 	(*Usage)(nil),           // 13: keelhaul.v1.Usage
+	(Refusal)(0),            // 14: keelhaul.v1.Refusal
 }
 var file_keelhaul_v1_service_proto_depIdxs = []int32{
 	1,  // 0: keelhaul.v1.Calls.calls:type_name -> keelhaul.v1.Call
 	0,  // 1: keelhaul.v1.Reply.failure:type_name -> keelhaul.v1.Failure
 	10, // 2: keelhaul.v1.Reply.voters:type_name -> keelhaul.v1.Member
-	3,  // 3: keelhaul.v1.Replies.replies:type_name -> keelhaul.v1.Reply
-	10, // 4: keelhaul.v1.Replies.voters:type_name -> keelhaul.v1.Member
-	10, // 5: keelhaul.v1.MembersResponse.members:type_name -> keelhaul.v1.Member
-	13, // 6: keelhaul.v1.TopResponse.clients:type_name -> keelhaul.v1.Usage
-	13, // 7: keelhaul.v1.TopResponse.prefixes:type_name -> keelhaul.v1.Usage
-	13, // 8: keelhaul.v1.TopResponse.total:type_name -> keelhaul.v1.Usage
-	1,  // 9: keelhaul.v1.Keelhaul.Do:input_type -> keelhaul.v1.Call
-	2,  // 10: keelhaul.v1.Keelhaul.Stream:input_type -> keelhaul.v1.Calls
-	1,  // 11: keelhaul.v1.Keelhaul.Watch:input_type -> keelhaul.v1.Call
-	5,  // 12: keelhaul.v1.Keelhaul.Present:input_type -> keelhaul.v1.PresentRequest
-	7,  // 13: keelhaul.v1.Keelhaul.Revoke:input_type -> keelhaul.v1.Revocations
-	8,  // 14: keelhaul.v1.Keelhaul.Members:input_type -> keelhaul.v1.MembersRequest
-	11, // 15: keelhaul.v1.Keelhaul.Top:input_type -> keelhaul.v1.TopRequest
-	4,  // 16: keelhaul.v1.Keelhaul.Do:output_type -> keelhaul.v1.Replies
-	4,  // 17: keelhaul.v1.Keelhaul.Stream:output_type -> keelhaul.v1.Replies
-	3,  // 18: keelhaul.v1.Keelhaul.Watch:output_type -> keelhaul.v1.Reply
-	6,  // 19: keelhaul.v1.Keelhaul.Present:output_type -> keelhaul.v1.PresentResponse
-	7,  // 20: keelhaul.v1.Keelhaul.Revoke:output_type -> keelhaul.v1.Revocations
-	9,  // 21: keelhaul.v1.Keelhaul.Members:output_type -> keelhaul.v1.MembersResponse
-	12, // 22: keelhaul.v1.Keelhaul.Top:output_type -> keelhaul.v1.TopResponse
-	16, // [16:23] is the sub-list for method output_type
-	9,  // [9:16] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	14, // 3: keelhaul.v1.Reply.refusal:type_name -> keelhaul.v1.Refusal
+	3,  // 4: keelhaul.v1.Replies.replies:type_name -> keelhaul.v1.Reply
+	10, // 5: keelhaul.v1.Replies.voters:type_name -> keelhaul.v1.Member
+	10, // 6: keelhaul.v1.MembersResponse.members:type_name -> keelhaul.v1.Member
+	13, // 7: keelhaul.v1.TopResponse.clients:type_name -> keelhaul.v1.Usage
+	13, // 8: keelhaul.v1.TopResponse.prefixes:type_name -> keelhaul.v1.Usage
+	13, // 9: keelhaul.v1.TopResponse.total:type_name -> keelhaul.v1.Usage
+	1,  // 10: keelhaul.v1.Keelhaul.Do:input_type -> keelhaul.v1.Call
+	2,  // 11: keelhaul.v1.Keelhaul.Stream:input_type -> keelhaul.v1.Calls
+	1,  // 12: keelhaul.v1.Keelhaul.Watch:input_type -> keelhaul.v1.Call
+	5,  // 13: keelhaul.v1.Keelhaul.Present:input_type -> keelhaul.v1.PresentRequest
+	7,  // 14: keelhaul.v1.Keelhaul.Revoke:input_type -> keelhaul.v1.Revocations
+	8,  // 15: keelhaul.v1.Keelhaul.Members:input_type -> keelhaul.v1.MembersRequest
+	11, // 16: keelhaul.v1.Keelhaul.Top:input_type -> keelhaul.v1.TopRequest
+	4,  // 17: keelhaul.v1.Keelhaul.Do:output_type -> keelhaul.v1.Replies
+	4,  // 18: keelhaul.v1.Keelhaul.Stream:output_type -> keelhaul.v1.Replies
+	3,  // 19: keelhaul.v1.Keelhaul.Watch:output_type -> keelhaul.v1.Reply
+	6,  // 20: keelhaul.v1.Keelhaul.Present:output_type -> keelhaul.v1.PresentResponse
+	7,  // 21: keelhaul.v1.Keelhaul.Revoke:output_type -> keelhaul.v1.Revocations
+	9,  // 22: keelhaul.v1.Keelhaul.Members:output_type -> keelhaul.v1.MembersResponse
+	12, // 23: keelhaul.v1.Keelhaul.Top:output_type -> keelhaul.v1.TopResponse
+	17, // [17:24] is the sub-list for method output_type
+	10, // [10:17] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_keelhaul_v1_service_proto_init() }
@@ -1062,6 +1075,7 @@ func file_keelhaul_v1_service_proto_init() {
 	if File_keelhaul_v1_service_proto != nil {
 		return
 	}
+	file_keelhaul_v1_refusal_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -2,7 +2,7 @@ package access
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"net"
 	"time"
 
@@ -96,7 +96,7 @@ type Echoer interface {
 	Echo(ctx context.Context) bool
 }
 
-var errNoEcho = fmt.Errorf("%w: its client has not shown that it still waits", backend.ErrRefused)
+var errNoEcho = backend.Refuse(backend.ErrGivenUp, errors.New("its client has not shown that it still waits"))
 
 // StillWanted refuses a call that its client may have given up before now, though no word of that has come.
 // It costs a round trip, and passes if the transport cannot ask.

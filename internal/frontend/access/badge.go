@@ -3,6 +3,7 @@ package access
 import (
 	"context"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"time"
 
@@ -14,9 +15,9 @@ import (
 
 // The reasons for which a badge's life ends. After all but the first, the client should connect again.
 var (
-	ErrRevoked  = fmt.Errorf("%w: %w", backend.ErrRefused, rights.ErrRevoked)
-	errExpired  = fmt.Errorf("%w: %w", backend.ErrRefused, rights.ErrExpired)
-	errNarrowed = fmt.Errorf("%w: the client's rights have changed", backend.ErrRefused)
+	ErrRevoked  = backend.Refuse(backend.ErrCertificate, rights.ErrRevoked)
+	errExpired  = backend.Refuse(backend.ErrCertificate, rights.ErrExpired)
+	errNarrowed = backend.Refuse(backend.ErrCertificate, errors.New("the client's rights have changed"))
 )
 
 // badge is the identity and the rights that the list gives to a verified certificate.

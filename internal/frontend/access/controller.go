@@ -71,6 +71,9 @@ type Controller struct {
 	shut     bool
 	top      top.Meter
 
+	// refused counts the refusals that callers have been told of, by reason.
+	refused [pb.Refusals]atomic.Uint64
+
 	revocations atomic.Pointer[rights.Revocations]
 	// informed is set once the group's list of revoked certificates has been read.
 	informed atomic.Bool

@@ -2,7 +2,7 @@ package access
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"slices"
 	"sync"
 
@@ -37,7 +37,7 @@ const (
 )
 
 // ErrDamaged is the refusal of a call whose memory is damaged. That call cannot go on.
-var ErrDamaged = fmt.Errorf("%w: it was corrupted in this replica's memory", backend.ErrRefused)
+var ErrDamaged = backend.Refuse(backend.ErrDamaged, errors.New("it was corrupted in this replica's memory"))
 
 // CustodyOf returns nil for a call of the replica's own.
 func CustodyOf(ctx context.Context) *Custody { return AddressOf(ctx).Custody }

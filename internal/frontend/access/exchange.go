@@ -1,7 +1,6 @@
 package access
 
 import (
-	"fmt"
 	"sync/atomic"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
@@ -44,8 +43,6 @@ type Exchange struct {
 // twice: wrapped, and encoded again.
 const smallReply, replyCopies = 1 << 10, 2
 
-var errBusy = fmt.Errorf("%w: too many large requests at once, or a restore is under way", backend.ErrRefused)
-
 // Start submits the request under the caller's rights. The waker is told within a few seconds that
 // the exchange is done, and perhaps before Start returns.
 func (x *Exchange) Start(caller *Caller, to backend.Backend, waker Waker) {
@@ -61,7 +58,7 @@ func (x *Exchange) finish(reply backend.Reply, err error) {
 		case !x.Request.ReadOnly:
 			x.caller.Hold(x.held)
 		case !x.caller.Reserve(x.held):
-			x.held, x.reply, x.err = 0, nil, errBusy
+			x.held, x.reply, x.err = 0, nil, backend.ErrLargeRequests
 		}
 	}
 	x.done.Store(true)
@@ -94,7 +91,7 @@ func (x *Exchange) Open() (*pb.Response, error) {
 	}
 	response, err := pb.UnwrapResponse(x.reply, x.Request.Wrapped)
 	if response.GetError() == pb.Error_ERROR_BUSY {
-		return nil, errBusy
+		return nil, backend.ErrLargeRequests
 	}
 	return response, err
 }

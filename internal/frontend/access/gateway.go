@@ -1,7 +1,7 @@
 package access
 
 import (
-	"fmt"
+	"errors"
 	"slices"
 	"time"
 
@@ -14,7 +14,7 @@ import (
 // gateway's certificate goes. Leases, sessions and audit records belong to the client, by either path.
 
 // ErrOtherGateway refuses a client whose name this gateway may not speak for.
-var ErrOtherGateway = fmt.Errorf("%w: the client must use another gateway", backend.ErrRefused)
+var ErrOtherGateway = backend.Refuse(backend.ErrCertificate, errors.New("the client must use another gateway"))
 
 // IsGateway reports whether the caller may pass on others' requests. In plain text anybody may.
 func (c *Caller) IsGateway() bool {
@@ -118,7 +118,7 @@ func (c *Caller) serveGateway(b *badge, to backend.Backend, request backend.Requ
 // replaceList passes a gateway's list of revocations on, if the authority has signed it and it lacks nothing.
 func (ctl *Controller) replaceList(signed []byte, to backend.Backend, request backend.Request, done func(backend.Reply, error)) {
 	if !ctl.vetting.TryLock() {
-		done(backend.Reply{}, errBusy)
+		done(backend.Reply{}, backend.ErrLargeRequests)
 		return
 	}
 	go func() { // since a long list takes long to verify

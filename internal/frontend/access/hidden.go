@@ -50,7 +50,7 @@ func denyingHidden(to backend.Backend, request backend.Request, leases []int64, 
 		anyHidden(to, request, leases, func(hidden bool, err error) {
 			switch {
 			case err != nil:
-				done(backend.Reply{}, refusal(err)) // The request itself has failed, and changed nothing.
+				done(backend.Reply{}, backend.Refuse(backend.ErrTimedOut, err)) // The request itself has failed, and changed nothing.
 			case hidden:
 				done(rejection(pb.Error_ERROR_DENIED, request), nil)
 			default:

@@ -1,7 +1,7 @@
 package access
 
 import (
-	"fmt"
+	"errors"
 	"strings"
 	"time"
 
@@ -10,7 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
-var errNoTime = fmt.Errorf("%w: starting: it has not yet learnt the group's time", backend.ErrRefused)
+var errNoTime = backend.Refuse(backend.ErrStarting, errors.New("starting: it has not yet learnt the group's time"))
 
 // send submits a request that the caller may make. If that would change an audited key, the
 // group refuses it, and it is submitted again with a label: see kvapi/label.go.

@@ -46,7 +46,7 @@ func (ctl *Controller) Ready() error {
 	case !ctl.informed.Load():
 		return errUninformed
 	case !ctl.lookedWithin(lookTrusted + longestHold):
-		return errOutOfTouch
+		return backend.ErrOutOfTouch
 	}
 	return nil
 }
@@ -72,7 +72,7 @@ func (ctl *Controller) followRevocations(ctx context.Context, group backend.Back
 				_ = ctl.spread(group) // The next look tries again.
 			}
 		})
-		ctl.held.refuse(longestHold, errOutOfTouch)
+		ctl.held.refuse(longestHold, backend.ErrOutOfTouch)
 	}
 	ctl.held.close()
 	running.Wait()

@@ -12,7 +12,7 @@ import (
 )
 
 func TestAnOverloadSparesEachConnectionARenewalNowAndThen(t *testing.T) {
-	full := backendtest.Overloaded{Backend: backendtest.New(kv.Limits{}), Rule: func(backend.Request) error { return backend.ErrFinal }}
+	full := backendtest.Overloaded{Backend: backendtest.New(kv.Limits{}), Rule: func(backend.Request) error { return backend.ErrOverloaded }}
 	ctl, began := New(Config{}), time.Now()
 	admitted := func(v *visitor, renewal bool, seconds ...int) (at []int) {
 		for _, second := range seconds {

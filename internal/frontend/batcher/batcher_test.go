@@ -140,7 +140,7 @@ func TestClosedBatcherRefusesAtOnce(t *testing.T) {
 	f, _ := newBatcher()
 	f.Close()
 	var got error
-	if f.Submit(backend.Request{}, func(_ backend.Reply, err error) { got = err }); !errors.Is(got, errStopping) {
+	if f.Submit(backend.Request{}, func(_ backend.Reply, err error) { got = err }); !errors.Is(got, backend.ErrStopping) {
 		t.Error(got)
 	}
 }

@@ -62,7 +62,7 @@ func TestRequestsThatWaitForALookAtTheRevocationsGrowOld(t *testing.T) {
 		}
 		for range held {
 			caller.Submit(submitsTo{batcher: f}, request, func(_ backend.Reply, err error) {
-				if errors.Is(err, backend.ErrFinal) || err == errNoRoom {
+				if errors.Is(err, backend.ErrOverloaded) || err == backend.ErrQueueFull {
 					refused.Add(1)
 				}
 			})

@@ -51,9 +51,9 @@ func (b *Batcher) judge(request *backend.Request, own load, standing admission.S
 		call := admission.Call{Age: now.Sub(request.Arrived), Renewal: request.Renewal, Own: own.Load, Clients: len(b.loads) + request.Held}
 		switch b.admission.Judge(call, admission.Load{Renewals: b.Renewals, Others: b.Others + request.Held}, standing) {
 		case admission.Retry:
-			return errNoRoom
+			return backend.ErrQueueFull
 		case admission.Refuse:
-			return backend.ErrFinal
+			return backend.ErrOverloaded
 		case admission.Admit:
 		}
 	}
@@ -61,7 +61,7 @@ func (b *Batcher) judge(request *backend.Request, own load, standing admission.S
 	full := func(all, own, limit int) bool { return all+own/8 >= limit+limit/8 }
 	if request.Renewal && full(b.Renewals, own.Renewals, maxRequests) ||
 		!request.Renewal && (full(b.requests(), own.requests(), maxRequests) || full(b.bytes, own.bytes, maxBytes)) {
-		return errNoRoom
+		return backend.ErrNoRoom
 	}
 	return nil
 }

@@ -39,7 +39,7 @@ func overload(b *Batcher) {
 
 func TestOldCallsAreRefusedBeforeAndAfterTheyAreRead(t *testing.T) {
 	b, _ := newBatcher()
-	if taken, err := fill(b, old()); taken == 0 || taken > 100 || err != errNoRoom || b.Precheck(old()) != errNoRoom {
+	if taken, err := fill(b, old()); taken == 0 || taken > 100 || err != backend.ErrQueueFull || b.Precheck(old()) != backend.ErrQueueFull {
 		t.Errorf("%d are taken, and then: %v", taken, err)
 	}
 	renewal, step, young := old(), backend.Request{}, backend.Request{Arrived: time.Now()}
@@ -56,7 +56,7 @@ func TestRefusalsBecomeFinalUnlessAnotherReplicaIsBetterOff(t *testing.T) {
 	overload(b)
 	finals := func() (count int) {
 		for range 320 {
-			if errors.Is(b.Precheck(old()), backend.ErrFinal) {
+			if errors.Is(b.Precheck(old()), backend.ErrOverloaded) {
 				count++
 			}
 		}
@@ -115,7 +115,7 @@ func TestRenewalThatFindsNoRoomInABurstMayBeSentAgain(t *testing.T) {
 		t.Error(err)
 	}
 	backend.Urgent{Backend: submitsTo{batcher: b}}.Submit(backend.Request{ReadOnly: true, Arrived: time.Now()}, func(_ backend.Reply, err error) {
-		if err == errNoRoom {
+		if err == backend.ErrQueueFull {
 			t.Error("the replica's own read is refused")
 		}
 	})

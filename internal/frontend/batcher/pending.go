@@ -40,7 +40,7 @@ func (b *Batcher) Cut(out Outlet, now time.Time) (more bool) {
 	var givenUp []call
 	defer func() {
 		if givenUp != nil {
-			b.finish(givenUp, nil, nil, errGivenUp)
+			b.finish(givenUp, nil, nil, backend.ErrGivenUp)
 		}
 	}()
 	b.mu.Lock()

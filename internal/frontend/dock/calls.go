@@ -32,10 +32,7 @@ const (
 	smallReplyBytes = 256
 )
 
-var (
-	errTooMany = fmt.Errorf("%w: too much in flight", backend.ErrRefused)
-	errUnread  = fmt.Errorf("%w: too many replies are waiting to be read", backend.ErrUnknown)
-)
+var errUnread = fmt.Errorf("%w: too many replies are waiting to be read", backend.ErrUnknown)
 
 // calls are a link's requests, and the outcomes that it has yet to send. The backend's goroutines share them.
 type calls struct {
@@ -160,7 +157,7 @@ func (s *calls) start(envelope *pb.Envelope, echo uint64, permit int64) {
 	}
 	switch c.permitted.Store(permit); {
 	case !s.admit(c):
-		c.finish(backend.Reply{}, errTooMany)
+		c.finish(backend.Reply{}, backend.ErrInFlight)
 	case code != pb.Error_ERROR_NONE:
 		c.finish(backend.Reply{Wrapped: pb.WrapResponse(&pb.Response{Error: code}, c.wrapped)}, nil)
 	default:
@@ -333,7 +330,11 @@ func (s *calls) outcomeOf(e ended) *pb.Outcome {
 		}
 		return outcome
 	}
-	outcome := &pb.Outcome{Id: e.id, Fate: s.fateOf(e), Reason: e.err.Error()}
+	outcome := &pb.Outcome{Id: e.id, Fate: s.fateOf(e)}
+	if outcome.Refusal, _ = backend.ReasonOf(e.err); e.err != outcome.Refusal {
+		outcome.Reason = e.err.Error()
+	}
+	s.link.call.Caller().CountRefusal(e.err)
 	outcome.Check = outcome.CheckFor(e.wrapped)
 	return outcome
 }
@@ -343,12 +344,8 @@ func (s *calls) fateOf(e ended) pb.Fate {
 	switch config := &s.link.dock.config; {
 	case !errors.Is(e.err, backend.ErrRefused):
 		return pb.Fate_FATE_UNKNOWN
-	case errors.Is(e.err, backend.ErrCold):
-		return pb.Fate_FATE_COLD
-	case errors.Is(e.err, backend.ErrFinal):
-		return pb.Fate_FATE_FINAL
-	case errors.Is(e.err, backend.ErrOverloaded):
-		return pb.Fate_FATE_OVERLOADED
+	case backend.Lasts(e.err):
+		return pb.Fate_FATE_REFUSED
 	case errors.Is(e.err, batcher.ErrNotTaken) || e.stale > e.echo && e.permission() != backend.Waiting || config.Weary() || s.link.trouble() != nil:
 		return pb.Fate_FATE_AGAIN
 	}

@@ -20,7 +20,7 @@ func (s *Service) Admit(caller *access.Caller, method string, arrived time.Time)
 	_, holds := s.backend.(backend.Remote) // A gateway tries a refused renewal again, which spares its client a new connection.
 	renewal := method == pb.Lease_LeaseKeepAlive_FullMethodName && !holds
 	if renewal || strings.HasPrefix(method, "/etcdserverpb.KV/") || method == pb.Lease_LeaseGrant_FullMethodName {
-		return refusal(caller.Precheck(s.backend, renewal, arrived))
+		return refusal(caller, caller.Precheck(s.backend, renewal, arrived))
 	}
 	return nil
 }
@@ -28,15 +28,16 @@ func (s *Service) Admit(caller *access.Caller, method string, arrived time.Time)
 // admitJSON is Admit for etcd's JSON. Some calls about leases have a second path under kv.
 func (s *Service) admitJSON(ctx context.Context, path string) error {
 	if strings.HasPrefix(path, "/v3/kv/") && !strings.HasPrefix(path, "/v3/kv/lease/") || path == "/v3/lease/grant" {
-		return refusal(access.AddressOf(ctx).Precheck(s.backend, false))
+		return refusal(access.From(ctx), access.AddressOf(ctx).Precheck(s.backend, false))
 	}
 	return nil
 }
 
-func refusal(err error) error {
+func refusal(caller *access.Caller, err error) error {
 	if err == nil {
 		return nil
 	}
+	caller.CountRefusal(err)
 	return unavailable(false, false, err)
 }
 

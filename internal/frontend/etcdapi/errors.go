@@ -68,6 +68,9 @@ func ErrorWords() (words []byte) {
 	for code := range v1.Error(2 * len(v1.Error_name)) { // which allows for gaps
 		all = append(all, code, etcdError(code))
 	}
+	for reason := range v1.Refusals {
+		words = fmt.Appendln(words, reason.Label(), reason.Retry(), reason)
+	}
 	for _, err := range all {
 		s := status.Convert(err)
 		words = fmt.Appendln(words, uint32(s.Code()), s.Message())
@@ -92,7 +95,7 @@ func unavailable(readOnly, isTxn bool, err error) error {
 	switch {
 	case errors.Is(err, access.ErrRevoked):
 		return errRevoked
-	case errors.Is(err, backend.ErrFinal):
+	case backend.Lasts(err):
 		return errOverloaded
 	case readOnly && !isTxn:
 		return status.Error(codes.Unavailable, "keelhaul: "+err.Error())
@@ -123,10 +126,10 @@ func streamError(ctx context.Context, err error) error {
 	if _, ok := status.FromError(err); ok {
 		return err
 	}
-	if errors.Is(err, access.ErrRevoked) {
+	if access.From(ctx).CountRefusal(err); errors.Is(err, access.ErrRevoked) {
 		return errRevoked
 	}
-	if errors.Is(err, backend.ErrOverloaded) {
+	if backend.Lasts(err) {
 		return errOverloaded
 	}
 	if code, ok := err.(v1.Error); ok {

@@ -220,7 +220,7 @@ func TestGatewayRefusesDNSRebinding(t *testing.T) {
 }
 
 func TestOverloadShedsTheGatewaysCallsToo(t *testing.T) {
-	url := "http://" + serve(t, newBackend(t), backendtest.OnlyRenewals(backend.ErrFinal))
+	url := "http://" + serve(t, newBackend(t), backendtest.OnlyRenewals(backend.ErrOverloaded))
 	for path, want := range map[string]int{
 		"/v3/kv/put": 503, "/v3beta/kv/range": 503, "/v3/lease/grant": 503,
 		"/v3/lease/keepalive": 200, "/v3/kv/lease/timetolive": 200, "/v3/maintenance/status": 200,

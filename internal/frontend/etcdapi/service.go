@@ -137,6 +137,7 @@ func (s *Service) conclude(ctx context.Context, q *question) (*v1.Response, erro
 }
 
 func (s *Service) noAnswer(ctx context.Context, q *question, err error) error {
+	access.From(ctx).CountRefusal(err)
 	unexecuted := q.Request.ReadOnly || errors.Is(err, backend.ErrRefused)
 	if unexecuted && !errors.Is(err, access.ErrRevoked) && requiresLeader(ctx) && s.backend.Ready() != nil {
 		return rpctypes.ErrGRPCNoLeader

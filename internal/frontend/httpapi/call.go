@@ -104,6 +104,7 @@ func (s *Service) serve(w http.ResponseWriter, r *http.Request) {
 		c.reply(http.StatusOK, c.withNewMembers(result))
 		return
 	}
+	c.connection.Caller.CountRefusal(err)
 	failed := failureOf(err, c.group.wrote)
 	c.reply(failed.status, failed.members)
 }

@@ -57,7 +57,7 @@ func failureOf(err error, wrote bool) *failure {
 		f.status, f.code, f.field = verdictOf(code)
 	case errors.Is(err, access.ErrRevoked):
 		f.status, f.code = http.StatusUnauthorized, "revoked"
-	case errors.Is(err, backend.ErrOverloaded):
+	case backend.Lasts(err):
 		f.status, f.code = http.StatusServiceUnavailable, "busy"
 	case errors.Is(err, backend.ErrRefused) || !wrote:
 		f.status, f.code = http.StatusServiceUnavailable, "unavailable"

@@ -118,7 +118,7 @@ func (b *Backend) OnForward(from protocol.Seat, frame []byte) {
 		}
 		if submit.ReadOnly && proofs.lacks(ticket) {
 			b.mu.Unlock()
-			b.answerForwarder(origin, nil, nil, backend.ErrRefused)
+			b.answerForwarder(origin, nil, nil, backend.ErrDamaged)
 			return
 		}
 		room, hold := own+len(b.guests) < maxPending, view.Settling || !view.Accepting || proofs.seals != nil
@@ -131,7 +131,7 @@ func (b *Backend) OnForward(from protocol.Seat, frame []byte) {
 		b.mu.Unlock()
 		switch {
 		case !room:
-			b.answerForwarder(origin, nil, nil, backend.ErrOverloaded)
+			b.answerForwarder(origin, nil, nil, backend.ErrNoRoom)
 		case hold:
 			b.host.Wake()
 		default:

@@ -7,7 +7,6 @@ package local
 
 import (
 	"bytes"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -53,6 +52,7 @@ type Backend struct {
 	// seal is the last that Answer saw.
 	seal   atomic.Pointer[encodedSeal]
 	listed atomic.Pointer[listing]
+	outage backend.Outage[consensus.View]
 	// cold counts the requests that the host has not admitted since Expire.
 	cold atomic.Uint32
 
@@ -91,7 +91,7 @@ func New(host Host, c *config.Config, controller *access.Controller, registry pr
 // Refusal implements [batcher.Destination].
 func (b *Backend) Refusal() error {
 	if view := b.host.View(); view.State == consensus.StateIsolated || view.State == consensus.StateDoubt || b.stalled(view) {
-		return fmt.Errorf("%w: %w", backend.ErrRefused, b.Ready())
+		return b.outage.Refusal(view, b.Ready)
 	}
 	return nil
 }
@@ -111,8 +111,6 @@ func (b *Backend) Condition() batcher.Condition {
 // coldRetries is how many requests for cold keys are told to try again, between two calls of Expire.
 const coldRetries = 16
 
-var errWarming = fmt.Errorf("%w: too many requests at this replica for keys that have yet to be read from disk", backend.ErrRefused)
-
 // Submit implements [backend.Backend]. Cold keys have a ration of their own, since one limit on all would refuse the warm ones too.
 func (b *Backend) Submit(request backend.Request, done func(backend.Reply, error)) {
 	if b.config.Succession > 0 {
@@ -123,7 +121,7 @@ func (b *Backend) Submit(request backend.Request, done func(backend.Reply, error
 	} else if b.Metrics.Refused.Inc(); b.cold.Add(1) > coldRetries {
 		done(backend.Reply{}, backend.ErrCold)
 	} else {
-		done(backend.Reply{}, errWarming)
+		done(backend.Reply{}, backend.ErrWarming)
 	}
 }
 

@@ -60,7 +60,7 @@ func TestLargeWritesWaitForTheLinksAndHoldUpNoOther(t *testing.T) {
 		if f.Expire(now.Add(1500 * time.Millisecond)); fate != nil {
 			t.Errorf("with %v backlogged it ends early: %v", backlogged, fate)
 		}
-		if f.Expire(now.Add(3*time.Second + time.Millisecond)); errors.Is(fate, backend.ErrOverloaded) != waits {
+		if f.Expire(now.Add(3*time.Second + time.Millisecond)); errors.Is(fate, backend.ErrLinksFull) != waits {
 			t.Errorf("with %v backlogged it ends with %v", backlogged, fate)
 		}
 	}

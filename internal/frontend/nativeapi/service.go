@@ -98,7 +98,7 @@ func (s *Service) Do(ctx context.Context, call *pb.Call) (*pb.Replies, error) {
 		} else if size > ownBytes {
 			err = errUnread
 		}
-		fill(reply, answer.Wrapped, err)
+		fill(caller, reply, answer.Wrapped, err)
 		replies.Seal = answer.Seal
 		close(done)
 	})
@@ -176,13 +176,14 @@ func rejection(code pb.Error, wrappedRequest []byte) []byte {
 	return pb.WrapResponse(&pb.Response{Error: code}, wrappedRequest)
 }
 
-func fill(reply *pb.Reply, wrapped []byte, err error) {
-	switch {
+func fill(caller *access.Caller, reply *pb.Reply, wrapped []byte, err error) {
+	switch reason, refused := backend.ReasonOf(err); {
 	case err == nil:
 		reply.Wrapped = wrapped
-	case errors.Is(err, backend.ErrRefused):
-		reply.Failure, reply.Reason = pb.Failure_FAILURE_REFUSED, err.Error()
-		reply.Overloaded = errors.Is(err, backend.ErrFinal) && !errors.Is(err, backend.ErrCold)
+	case refused:
+		caller.CountRefusal(err)
+		reply.Failure, reply.Refusal, reply.Reason = pb.Failure_FAILURE_REFUSED, reason, err.Error()
+		reply.Overloaded = reason == backend.ErrOverloaded
 	default:
 		reply.Failure, reply.Reason = pb.Failure_FAILURE_UNKNOWN, err.Error()
 	}

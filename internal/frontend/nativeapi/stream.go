@@ -34,10 +34,7 @@ const (
 	wary = 5 * time.Second
 )
 
-var (
-	errBusy   = fmt.Errorf("%w: too much in flight", backend.ErrRefused)
-	errUnread = fmt.Errorf("%w: too many replies are waiting to be read", backend.ErrUnknown)
-)
+var errUnread = fmt.Errorf("%w: too many replies are waiting to be read", backend.ErrUnknown)
 
 // A stream is the handler of a call of Stream. It starts calls as they come, and at each step sends
 // whatever replies have gathered.
@@ -241,7 +238,7 @@ func (s *stream) start(call *pb.Call) bool {
 	case overload != nil:
 		s.post(call.Id, nil, overload)
 	case s.inFlight >= maxInFlight || !s.fits(size):
-		s.post(call.Id, nil, errBusy)
+		s.post(call.Id, nil, backend.ErrInFlight)
 	default:
 		if s.inFlight++; s.inFlight == 1 {
 			s.restartWaiting()
@@ -313,7 +310,7 @@ func (s *stream) post(id uint64, wrapped []byte, err error) {
 	}
 	s.outbox = append(s.outbox, pb.Reply{Id: id})
 	reply := &s.outbox[len(s.outbox)-1]
-	fill(reply, wrapped, err)
+	fill(s.call.Caller(), reply, wrapped, err)
 	s.charge(sizeOf(reply))
 	s.call.Wake()
 }
@@ -387,7 +384,7 @@ func (s *Service) markBusy(replies []pb.Reply) {
 				asked, ready = true, s.backend.Ready() == nil && !backend.Lags(s.backend)
 				s.refused.Store(new(time.Now()))
 			}
-			replies[i].Busy = ready && replies[i].Reason != backend.ErrReserve.Error()
+			replies[i].Busy = ready && replies[i].Refusal != backend.ErrReserve
 		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
@@ -37,7 +36,7 @@ func (q Queues) AwaitByRecipe(ctx context.Context, r *v1.RangeRequest) (*v1.Resp
 		case !p.sound():
 			return nil, errDamaged
 		case errors.Is(err, backend.ErrUnknown): // a note changes nothing that a client sees
-			return nil, fmt.Errorf("%w: %s", backend.ErrRefused, err.Error())
+			return nil, backend.Refuse(backend.ErrTimedOut, errors.New(err.Error()))
 		case err != nil || response != nil:
 			return response, err
 		}

@@ -133,8 +133,8 @@ var (
 	// ErrWaiting is that of a claim whose turn has not come by [Claim.Until].
 	ErrWaiting = errors.New("the turn has not come yet")
 
-	errDamaged       = fmt.Errorf("%w: the call's memory was damaged", backend.ErrRefused)
-	errNotServing    = fmt.Errorf("%w: %w", backend.ErrRefused, watch.ErrNotServing)
+	errDamaged       = backend.Refuse(backend.ErrDamaged, errors.New("the call's memory was damaged"))
+	errNotServing    = backend.Refuse(backend.ErrNotServing, watch.ErrNotServing)
 	errMayHaveJoined = fmt.Errorf("%w: the call may have left a key in the queue", backend.ErrUnknown)
 	errPlaceLost     = errors.New("the place is gone, but its lease is not")
 	errRejoin        = errors.New("the transaction that asks for the place has to run again")

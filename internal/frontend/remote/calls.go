@@ -37,7 +37,6 @@ const (
 )
 
 var (
-	errGivenUp  = fmt.Errorf("%w: its client may have given it up", backend.ErrRefused)
 	errLinkLost = fmt.Errorf("%w: the replica that had it has not answered", backend.ErrUnknown)
 	errGarbled  = fmt.Errorf("%w: its outcome was damaged on its way", backend.ErrUnknown)
 )
@@ -167,7 +166,7 @@ func (c *carrier) dispatch(now time.Time) {
 			}
 			switch presence := l.mayTake(call, fenced, now); {
 			case presence == backend.Gone:
-				c.fail(call, errGivenUp)
+				c.fail(call, backend.ErrGivenUp)
 			case presence != backend.Waiting || size == 0 && l.wire.full():
 				return false
 			default:
@@ -283,33 +282,18 @@ func (c *carrier) conclude(l *link, outcome *pb.Outcome, now time.Time) {
 	case outcome.Fate == pb.Fate_FATE_AGAIN, outcome.Fate == pb.Fate_FATE_UNKNOWN && call.repeatable():
 		call.refused, call.pause = now, min(max(2*call.pause, tick), longestRetry)
 		c.unsent = append(c.unsent, call)
+	case outcome.Fate >= pb.Fate_FATE_REFUSED:
+		c.fail(call, backend.Relayed(outcome.Refusal, outcome.Reason))
 	default:
-		c.fail(call, relayed{errorOf(outcome.Fate), outcome.Reason})
+		c.fail(call, relayedUnknown(outcome.Reason))
 	}
 }
 
-func errorOf(fate pb.Fate) error {
-	switch fate {
-	case pb.Fate_FATE_REFUSED:
-		return backend.ErrRefused
-	case pb.Fate_FATE_OVERLOADED:
-		return backend.ErrOverloaded
-	case pb.Fate_FATE_FINAL:
-		return backend.ErrFinal
-	case pb.Fate_FATE_COLD:
-		return backend.ErrCold
-	}
-	return backend.ErrUnknown
-}
+// relayedUnknown is [backend.ErrUnknown] in a replica's words.
+type relayedUnknown string
 
-// relayed is one of the backend's errors, in a replica's words.
-type relayed struct {
-	kind error
-	text string
-}
-
-func (e relayed) Error() string { return e.text }
-func (e relayed) Unwrap() error { return e.kind }
+func (e relayedUnknown) Error() string { return string(e) }
+func (relayedUnknown) Unwrap() error   { return backend.ErrUnknown }
 
 // takeBack has the reads and renewals of a link that is left sent again. Its writes stay.
 func (c *carrier) takeBack(l *link) {

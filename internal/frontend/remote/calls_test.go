@@ -309,7 +309,7 @@ func TestAnOverloadReachesTheClientAndOtherRefusalsDoNot(t *testing.T) {
 	story(t, 2, func(r *rig) {
 		g := r.gateway()
 		p := g.inUse()
-		for _, refusal := range []error{backend.ErrOverloaded, backend.ErrFinal, backend.ErrCold} {
+		for _, refusal := range []error{backend.ErrLinksFull, backend.ErrOverloaded, backend.ErrCold} {
 			p.refusal.Store(&refusal)
 			if err := do(g, add("n")).err; !errors.Is(err, refusal) {
 				t.Errorf("%v became %v", refusal, err)

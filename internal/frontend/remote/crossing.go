@@ -161,7 +161,7 @@ func (c *carrier) reviewCrossings(now time.Time) {
 		if call.on == nil {
 			return false
 		} else if call.slow && call.presence() == backend.Gone {
-			c.fail(call, errGivenUp)
+			c.fail(call, backend.ErrGivenUp)
 			return true
 		}
 		c.prolong(call, now)

@@ -77,6 +77,7 @@ type Backend struct {
 	endpoints atomic.Pointer[[]string]
 
 	view   atomic.Pointer[View]
+	outage backend.Outage[View]
 	sealed atomic.Pointer[pb.SealedIndex]
 	joined chan struct{}
 
@@ -221,7 +222,7 @@ func (b *Backend) Now() time.Time {
 // Refusal implements [batcher.Destination]. Requests wait through a short outage, so that clients do not notice it.
 func (b *Backend) Refusal() error {
 	if view := b.View(); view.Trouble != nil && view.Outage > batcher.ReplyTimeout {
-		return fmt.Errorf("%w: %w", backend.ErrRefused, view.Trouble)
+		return b.outage.Refusal(view, func() error { return view.Trouble })
 	}
 	return nil
 }

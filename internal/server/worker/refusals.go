@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/config/rights"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 )
@@ -26,7 +27,7 @@ const otherRefusal = "invalid"
 // Refusals counts the connections that are refused for their certificates.
 type Refusals struct{ counts *prometheus.CounterVec }
 
-// CountRefusals adds the metrics about clients' certificates.
+// CountRefusals adds the metrics about refused calls, and clients' certificates.
 func CountRefusals(registry prometheus.Registerer, controller func() *access.Controller) Refusals {
 	with := promauto.With(registry)
 	counts := with.NewCounterVec(prometheus.CounterOpts{
@@ -39,6 +40,11 @@ func CountRefusals(registry prometheus.Registerer, controller func() *access.Con
 	with.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "keelhaul_expiring_certificates", Help: "Clients' connections with a certificate that has less than 30 days and less than a fifth of its life left.",
 	}, func() float64 { return float64(controller().Expiring()) })
+	for reason := range pb.Refusals {
+		with.NewCounterFunc(prometheus.CounterOpts{
+			Name: "keelhaul_refusals_total", Help: "Calls that were refused, and so not executed, by the rule that refused them.", ConstLabels: prometheus.Labels{"reason": reason.Label()},
+		}, func() float64 { return float64(controller().Refused(reason)) })
+	}
 	return Refusals{counts}
 }
 

@@ -127,7 +127,7 @@ func (b *Backend) Submit(request backend.Request, done func(backend.Reply, error
 		}
 	})
 	if reason != nil {
-		done(backend.Reply{}, fmt.Errorf("%w: %w", backend.ErrRefused, reason))
+		done(backend.Reply{}, backend.Refuse(backend.ErrNotServing, reason))
 	}
 }
 

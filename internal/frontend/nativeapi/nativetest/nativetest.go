@@ -188,11 +188,11 @@ func (r *Replica) Submit(request backend.Request, done func(backend.Reply, error
 	case faults == Faults{}:
 		r.Backend.Submit(request, done)
 	case faults.NotReady != nil:
-		done(backend.Reply{}, fmt.Errorf("%w: %w", backend.ErrRefused, faults.NotReady))
+		done(backend.Reply{}, backend.Refuse(backend.ErrNotServing, faults.NotReady))
 	case faults.Instead != nil:
 		faults.Instead.Submit(request, done)
 	case happens(faults.Overload):
-		done(backend.Reply{}, backend.ErrFinal)
+		done(backend.Reply{}, backend.ErrOverloaded)
 	case happens(faults.Refuse):
 		done(backend.Reply{}, backend.ErrRefused)
 	default:
