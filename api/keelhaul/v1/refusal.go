@@ -12,6 +12,18 @@ const (
 	RetryLater
 )
 
+// String is the advice in JSON.
+func (r Retry) String() string {
+	switch r {
+	case RetrySoon:
+		return "soon"
+	case RetryLater:
+		return "later"
+	default:
+		return "elsewhere"
+	}
+}
+
 const refused = "request refused"
 
 type refusalRow struct {
@@ -42,6 +54,9 @@ var refusals = [...]refusalRow{
 	Refusal_REFUSAL_DAMAGED:        {"damaged", RetryElsewhere, refused + ": it was corrupted in this replica's memory"},
 	Refusal_REFUSAL_CERTIFICATE:    {"certificate", RetryElsewhere, refused + ": the client's certificate is not accepted"},
 }
+
+// RefusalTrailer has the label of a refusal in etcd's API, whose texts are fixed.
+const RefusalTrailer = "keelhaul-refusal"
 
 // Refusals is the number of reasons. They count from 0.
 const Refusals = Refusal(len(refusals))

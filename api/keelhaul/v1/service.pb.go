@@ -227,7 +227,7 @@ type Reply struct {
 	Responses uint64 `protobuf:"varint,7,opt,name=responses,proto3" json:"responses,omitempty"`
 	// In a watch: the voters, as in Replies. This replica may be cut off, and not know of later ones.
 	Voters []*Member `protobuf:"bytes,8,rep,name=voters,proto3" json:"voters,omitempty"`
-	// With busy: the overload has lasted. Repeat few such calls, and not soon.
+	// With busy: the lack of room has lasted. Repeat few such calls, and not soon.
 	Overloaded bool `protobuf:"varint,9,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	// With FAILURE_REFUSED: which rule refused the call.
 	Refusal       Refusal `protobuf:"varint,10,opt,name=refusal,proto3,enum=keelhaul.v1.Refusal" json:"refusal,omitempty"`

@@ -63,6 +63,9 @@ func Lasts(err error) bool {
 	return reason.Retry() == pb.RetryLater
 }
 
+// Fit reports whether a backend is as good as any other. If not, its clients should go elsewhere, whatever it has refused them for.
+func Fit(b Backend) bool { return b.Ready() == nil && !Lags(b) }
+
 // explained is a refusal in other words than its reason's.
 type explained struct {
 	reason pb.Refusal

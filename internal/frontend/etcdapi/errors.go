@@ -19,13 +19,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/frontend/watch"
 )
 
-// errNotExecuted borrows its odd text from clientv3, which retries a write after
-// this error and after no other that a server can sensibly give.
-var errNotExecuted = status.Error(codes.Unavailable, "there is no connection available")
-
-// errOverloaded has etcd's text, after which clientv3 retries nothing.
-var errOverloaded = status.Error(codes.Unavailable, rpctypes.ErrTooManyRequests.Error())
-
 var errRevoked = status.Error(codes.Unauthenticated, "keelhaul: the client's certificate has been revoked")
 
 var errStale = status.Error(codes.FailedPrecondition, "keelhaul: "+queue.ErrStale.Error())
@@ -70,6 +63,7 @@ func ErrorWords() (words []byte) {
 	}
 	for reason := range v1.Refusals {
 		words = fmt.Appendln(words, reason.Label(), reason.Retry(), reason)
+		all = append(all, &refusedWrites[reason], &refusedReads[reason])
 	}
 	for _, err := range all {
 		s := status.Convert(err)
@@ -86,24 +80,6 @@ func etcdError(code v1.Error) error {
 		return err
 	}
 	return status.Error(codes.Internal, code.Error())
-}
-
-// unavailable words a request's lack of a response so that clientv3 tries again
-// exactly when that is safe. It retries reads after any Unavailable, so they can
-// be told the reason; but it takes every transaction for a write.
-func unavailable(readOnly, isTxn bool, err error) error {
-	switch {
-	case errors.Is(err, access.ErrRevoked):
-		return errRevoked
-	case backend.Lasts(err):
-		return errOverloaded
-	case readOnly && !isTxn:
-		return status.Error(codes.Unavailable, "keelhaul: "+err.Error())
-	case readOnly || errors.Is(err, backend.ErrRefused):
-		return errNotExecuted
-	default:
-		return rpctypes.ErrGRPCTimeout
-	}
 }
 
 // worded gives an error of [access.Do] in etcd's words for a write.
@@ -130,7 +106,7 @@ func streamError(ctx context.Context, err error) error {
 		return errRevoked
 	}
 	if backend.Lasts(err) {
-		return errOverloaded
+		return unavailable(true, false, err)
 	}
 	if code, ok := err.(v1.Error); ok {
 		return etcdError(code)
@@ -141,7 +117,7 @@ func streamError(ctx context.Context, err error) error {
 	if errors.Is(err, watch.ErrNotServing) && requiresLeader(ctx) {
 		return rpctypes.ErrGRPCNoLeader
 	}
-	return status.Error(codes.Unavailable, "keelhaul: "+err.Error())
+	return unavailable(true, false, err)
 }
 
 func requiresLeader(ctx context.Context) bool {

@@ -2,6 +2,7 @@ package etcdapi
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -252,7 +253,7 @@ func TestLockThatEndsInTheGraceLeavesNoKey(t *testing.T) {
 		if !impatient.done.Load() || !revoked.done.Load() || !cutOff.done.Load() {
 			s.Fatal("a call still waits")
 		}
-		if impatient.err == nil || revoked.err != rpctypes.ErrGRPCLeaseNotFound || cutOff.err != errNotExecuted {
+		if impatient.err == nil || revoked.err != rpctypes.ErrGRPCLeaseNotFound || !errors.Is(cutOff.err, errNotExecuted) {
 			s.Error(impatient.err, revoked.err, cutOff.err)
 		}
 		s.expectQueue(0)

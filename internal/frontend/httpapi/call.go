@@ -104,9 +104,7 @@ func (s *Service) serve(w http.ResponseWriter, r *http.Request) {
 		c.reply(http.StatusOK, c.withNewMembers(result))
 		return
 	}
-	c.connection.Caller.CountRefusal(err)
-	failed := failureOf(err, c.group.wrote)
-	c.reply(failed.status, failed.members)
+	c.reply(c.tell(err, c.group.wrote))
 }
 
 func (c *call) run(r *http.Request) (members, error) {
@@ -210,7 +208,7 @@ func (c *call) readBody(r *http.Request) error {
 // accept must follow the last use of a field, and come before anything is done.
 func (c *call) accept() error {
 	if crc32.ChecksumIEEE(c.body) != c.arrived || !vetted.AlphabetIntact() {
-		return errDamaged
+		return backend.ErrDamaged
 	}
 	return c.in.objection()
 }
@@ -227,7 +225,7 @@ func (c *call) relay(translate func(*fields) *pb.Request) (*pb.Response, error) 
 	x := new(access.Exchange)
 	invalid := x.Prepare(translate(c.in))
 	if invalid == nil && !x.Wraps(translate(fieldsOf(c.body))) {
-		return nil, errDamaged
+		return nil, backend.ErrDamaged
 	}
 	if err := cmp.Or(c.accept(), invalid); err != nil {
 		return nil, err

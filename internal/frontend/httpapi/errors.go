@@ -37,13 +37,30 @@ var (
 	errNotPost     = &failure{http.StatusMethodNotAllowed, "not_post", "", "every call is a POST"}
 	errLongBody    = &failure{http.StatusRequestEntityTooLarge, "too_large", "", "the body is over 4 MiB"}
 	errOtherGroup  = &failure{http.StatusMisdirectedRequest, "other_group", groupHeader, "this replica belongs to another group"}
-	errDamaged     = &failure{http.StatusServiceUnavailable, "unavailable", "", "the request was corrupted in this replica's memory"}
 	errNewEpoch    = &failure{http.StatusServiceUnavailable, "unavailable", "", "an epoch opened meanwhile"}
 )
 
 // ErrorWords returns all that those say, which changes only if memory is damaged.
 func ErrorWords() []byte {
-	return fmt.Append(nil, *errWrongDigest, *errNoSuchCall, *errNotPost, *errLongBody, *errOtherGroup, *errDamaged, *errNewEpoch)
+	return fmt.Append(nil, *errWrongDigest, *errNoSuchCall, *errNotPost, *errLongBody, *errOtherGroup, *errNewEpoch)
+}
+
+// tell words the error that ends a call. If that is a refusal, it counts it, and adds its reason and advice.
+func (c *call) tell(err error, wrote bool) (status int, _ members) {
+	f := failureOf(err, wrote)
+	reason, refused := backend.ReasonOf(err)
+	if c.connection.Caller.CountRefusal(err); !refused || f.status != http.StatusServiceUnavailable {
+		return f.status, f.members
+	}
+	retry := reason.Retry()
+	if retry != pb.RetryElsewhere && !backend.Fit(c.backend) {
+		retry = pb.RetryElsewhere
+	} else if retry == pb.RetryLater {
+		f.code = "busy"
+	}
+	return f.status, func(o object) object {
+		return f.members(o).text("reason", reason.Label()).text("retry", retry.String())
+	}
 }
 
 // failureOf words any error. One that does not say what became of a call that has sent a write leaves that unknown.
@@ -57,8 +74,6 @@ func failureOf(err error, wrote bool) *failure {
 		f.status, f.code, f.field = verdictOf(code)
 	case errors.Is(err, access.ErrRevoked):
 		f.status, f.code = http.StatusUnauthorized, "revoked"
-	case backend.Lasts(err):
-		f.status, f.code = http.StatusServiceUnavailable, "busy"
 	case errors.Is(err, backend.ErrRefused) || !wrote:
 		f.status, f.code = http.StatusServiceUnavailable, "unavailable"
 	default:

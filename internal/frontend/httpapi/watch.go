@@ -94,7 +94,8 @@ func watchKeys(c *call) (members, error) {
 	c.showsLife = false // Its lines do that.
 	jsoncall.BeginLines(c.writer, "application/x-ndjson")
 	if err := f.run(); err != nil {
-		_ = f.send("error", 0, failureOf(err, false).members) // The client may have gone.
+		_, words := c.tell(err, false)
+		_ = f.send("error", 0, words) // The client may have gone.
 	}
 	return nil, errStreamed
 }

@@ -183,7 +183,6 @@ func fill(caller *access.Caller, reply *pb.Reply, wrapped []byte, err error) {
 	case refused:
 		caller.CountRefusal(err)
 		reply.Failure, reply.Refusal, reply.Reason = pb.Failure_FAILURE_REFUSED, reason, err.Error()
-		reply.Overloaded = reason == backend.ErrOverloaded
 	default:
 		reply.Failure, reply.Reason = pb.Failure_FAILURE_UNKNOWN, err.Error()
 	}

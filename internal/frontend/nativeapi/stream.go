@@ -373,18 +373,19 @@ func (s *stream) takeOutbox() bool {
 	return true
 }
 
-// markBusy tells overload from trouble that another replica may not have.
-// It is not done as each call is
-// refused, which may be on a goroutine of the backend's own.
+// markBusy adds the advice for each refusal. It is not done as each call is refused,
+// which may be on a goroutine of the backend's own.
 func (s *Service) markBusy(replies []pb.Reply) {
-	asked, ready := false, false
+	asked, fit := false, false
 	for i := range replies {
 		if replies[i].Failure == pb.Failure_FAILURE_REFUSED {
 			if !asked {
-				asked, ready = true, s.backend.Ready() == nil && !backend.Lags(s.backend)
+				asked, fit = true, backend.Fit(s.backend)
 				s.refused.Store(new(time.Now()))
 			}
-			replies[i].Busy = ready && replies[i].Refusal != backend.ErrReserve
+			if retry := replies[i].Refusal.Retry(); fit {
+				replies[i].Busy, replies[i].Overloaded = retry != pb.RetryElsewhere, retry == pb.RetryLater
+			}
 		}
 	}
 }

@@ -309,10 +309,16 @@ func TestAnOverloadReachesTheClientAndOtherRefusalsDoNot(t *testing.T) {
 	story(t, 2, func(r *rig) {
 		g := r.gateway()
 		p := g.inUse()
-		for _, refusal := range []error{backend.ErrLinksFull, backend.ErrOverloaded, backend.ErrCold} {
-			p.refusal.Store(&refusal)
-			if err := do(g, add("n")).err; !errors.Is(err, refusal) {
-				t.Errorf("%v became %v", refusal, err)
+		for reason := range pb.Refusals {
+			if reason == backend.ErrTimedOut { // which the gateway tries again
+				continue
+			}
+			for _, refusal := range []error{reason, backend.Refuse(reason, errors.New("in other words"))} {
+				p.refusal.Store(&refusal)
+				err := do(g, add("n")).err
+				if got, refused := backend.ReasonOf(err); !refused || got != reason || err.Error() != refusal.Error() {
+					t.Errorf("%s became %s: %v", reason.Label(), got.Label(), err)
+				}
 			}
 		}
 		p.refusal.Store(nil)

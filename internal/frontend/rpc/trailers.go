@@ -10,6 +10,8 @@ import (
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
 
 const contentType = "application/grpc"
@@ -108,6 +110,9 @@ func (c *conn) writeEnd(stream uint32, code int, err error, clientHasEnded bool)
 		}
 		if c.addField("grpc-status", strconv.Itoa(int(why.Code()))); why.Message() != "" {
 			c.addField("grpc-message", escape(why.Message()))
+		}
+		if refused, ok := err.(interface{ Refusal() pb.Refusal }); ok {
+			c.addField(pb.RefusalTrailer, refused.Refusal().Label())
 		}
 	}
 	if c.writeBlock(stream, true); !clientHasEnded {

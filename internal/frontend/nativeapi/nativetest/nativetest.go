@@ -194,7 +194,7 @@ func (r *Replica) Submit(request backend.Request, done func(backend.Reply, error
 	case happens(faults.Overload):
 		done(backend.Reply{}, backend.ErrOverloaded)
 	case happens(faults.Refuse):
-		done(backend.Reply{}, backend.ErrRefused)
+		done(backend.Reply{}, backend.ErrQueueFull)
 	default:
 		go func() { done(r.misbehave(request, faults, changed)) }()
 	}
