@@ -8,6 +8,7 @@ import (
 	"time"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
@@ -254,7 +255,8 @@ func (b *Broker) readPiece(h *reader, r *reading, step int64) (_ *v1.Response, i
 		defer func() { asked = time.Now() }()
 		return b.request(r, step, h.effort.units)
 	})
-	if err == nil {
+	// The time that events take to cross a gateway's link says nothing of the state machine.
+	if err == nil && (len(response.GetHistory().GetEvents()) == 0 || !backend.Crosses(b.backend)) {
 		h.effort.adjust(time.Since(asked).Abs(), len(r.watchers), func() {
 			status, _ := askStatus()
 			_, _, _ = b.ask(b.life, b.backend, status) // only its time matters
