@@ -34,14 +34,17 @@ const (
 
 var errMalformed = errors.New("a slice is malformed")
 
+// padding is the rest of a parcel that never began, so the other end skips it.
+var padding = parcel{bytes: make([]byte, Long), size: 2 * Long}
+
 // A Lane is one end. Its zero value is ready. It is not safe for concurrent use.
 //
 // Invariant: every parcel that is being sent is in a flow of its client, and every flow has a turn.
 // Restored: the gateway drops a parcel that has stalled, and a new link inherits nothing. Parcels have checksums of their own.
 type Lane struct {
 	window window
-	// probes is set until an empty flight has left.
-	probes bool
+	// probes counts the flights that have yet to leave, to time the link: an empty one, and then one of padding.
+	probes int
 
 	sending map[uint64]*parcel
 	flows   map[flowName]*flow
@@ -83,8 +86,8 @@ type parcel struct {
 	moved time.Time
 }
 
-// Probe has the link timed while it is still empty.
-func (l *Lane) Probe() { l.probes = true }
+// Probe has the link's length and width timed while it is still empty.
+func (l *Lane) Probe() { l.probes = 2 }
 
 // Passes reports whether a request or a reply may go with the next Cut as it is, and if so counts it. Otherwise it must be a parcel.
 // So a flood of short calls takes its turns too.
@@ -178,13 +181,21 @@ func (l *Lane) Cut(now time.Time) (_ *pb.Slices, sent []uint64) {
 			body = p.appendSlice(body, 0)
 		}
 	}
-	flies := body != nil || l.probes || l.passed > 2*Long // A quiet link is spared the acknowledgements.
+	probes := l.probes > 0 && len(l.window.flights) == 0
+	gauges := probes && l.probes == 1 && body == nil
+	if gauges {
+		body = padding.appendSlice(nil, Long)
+	}
+	flies := body != nil || probes || l.passed > 2*Long // A quiet link is spared the acknowledgements.
 	if l.unannounced = nil; !flies && l.dropped == nil && !l.owed {
 		return nil, nil
 	}
 	out := &pb.Slices{Body: body, Dropped: l.dropped, Taken: l.taken, TakenAt: l.takenAt.Microseconds()}
-	if l.dropped, l.owed, l.probes = nil, false, false; flies {
-		out.Number, l.passed = l.window.send(len(body)+min(max(l.passed, 0), WidestWindow), now), 0
+	if probes {
+		l.probes = min(l.probes-1, 1)
+	}
+	if l.dropped, l.owed = nil, false; flies {
+		out.Number, l.passed = l.window.send(len(body)+min(max(l.passed, 0), WidestWindow), gauges, now), 0
 	}
 	return out, sent
 }

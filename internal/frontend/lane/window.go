@@ -1,9 +1,12 @@
 package lane
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
-	// A window begins at firstWindow. That is half of TCP's, and takes half a second at 128 kbit/s.
+	// A window begins at what the link was found to carry, and at most at firstWindow, which is half of TCP's.
 	leastWindow, firstWindow = Long, 8 * Long
 	// A message has an eighth of the window, up to longestSlice. It costs messageBytes more on the link.
 	longestSlice, messageBytes = 64 << 10, 128
@@ -22,7 +25,8 @@ const (
 // Restored: each use bounds the size and the round trip, and a flight that is alone replaces the way.
 // Flights are forgotten if none is acknowledged for stalledAfter.
 type window struct {
-	size int
+	// first is zero, or the size at which it begins.
+	size, first int
 	// roundTrip and way are what a flight takes with no queue: there and back, and only there. The way includes the difference
 	// of the two clocks. It shows this direction's queue alone, so that neither direction starves the other.
 	roundTrip, way time.Duration
@@ -44,7 +48,8 @@ type flight struct {
 	bytes  int
 	left   time.Time
 	// alone is set if it is short and no other was ahead of it, so that it met no queue of the lane's making.
-	alone bool
+	// It gauges the link's width if it is only padding.
+	alone, gauges bool
 }
 
 // free is how many more bytes may leave.
@@ -52,8 +57,8 @@ func (w *window) free(now time.Time) int {
 	if len(w.flights) == 0 || now.Sub(w.landed).Abs() > stalledAfter {
 		w.flights, w.flying, w.landed = nil, 0, now
 	}
-	if w.size == 0 || w.size > firstWindow && now.Sub(w.used).Abs() > forgetAfter {
-		w.size = firstWindow
+	if first := cmp.Or(min(w.first, firstWindow), firstWindow); w.size == 0 || w.size > first && now.Sub(w.used).Abs() > forgetAfter {
+		w.size = first
 	}
 	w.size = min(max(w.size, leastWindow), WidestWindow)
 	return w.size - w.flying
@@ -68,9 +73,9 @@ func (w *window) slice(others int, now time.Time) int {
 }
 
 // send returns the number of a new flight.
-func (w *window) send(bytes int, now time.Time) uint64 {
+func (w *window) send(bytes int, gauges bool, now time.Time) uint64 {
 	w.number++
-	w.flights = append(w.flights, flight{w.number, bytes + messageBytes, now, len(w.flights) == 0 && bytes <= 2*Long})
+	w.flights = append(w.flights, flight{w.number, bytes + messageBytes, now, len(w.flights) == 0 && bytes <= 2*Long, gauges})
 	if w.flying += bytes + messageBytes; w.flying > w.size/4 {
 		w.used = now
 	}
@@ -102,6 +107,13 @@ func (w *window) acknowledge(number uint64, arrived time.Duration, waiting bool,
 		return
 	}
 	took, way := max(now.Sub(last.left), time.Microsecond), arrived-w.clock(last.left)
+	if last.gauges {
+		carried := float64(last.bytes) * float64(w.roundTrip+leastQueue) / float64(max(way-w.way, time.Microsecond))
+		w.first = int(min(carried, firstWindow))
+		w.size = min(w.size, w.first)
+	} else if w.first > 0 { // other traffic may have held the padding up
+		w.first = max(w.first, w.size/4)
+	}
 	if w.way, w.timed = min(way, w.way+now.Sub(w.timed).Abs()/drift), now; last.alone {
 		w.way = way
 	}

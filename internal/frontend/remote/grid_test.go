@@ -104,9 +104,6 @@ func TestNoLinkIsTooThin(t *testing.T) {
 					began := time.Now()
 					timed()
 					took, directly := time.Since(began), c.directly(c.size)
-					if name == "read and write" { // The read's request waits behind the write's first window.
-						directly += c.directly(min(c.size, 10*packetBytes)) - c.roundTrip
-					}
 					if stop(); took > 2*directly+gathering {
 						t.Errorf("it took %v, and takes %v directly", took, directly)
 					}
@@ -138,8 +135,7 @@ func renew(lease int64) *pb.Request {
 	return &pb.Request{Op: &pb.Request_LeaseRenew{LeaseRenew: &pb.LeaseRenewRequest{Id: lease}}}
 }
 
-// neighbour renews a lease and writes, every second. A renewal must be answered within 2 s and two round trips, by the same replica.
-// A write has a second more: if its permit lapses behind a first window, the replica waits so long for another before it is sent again.
+// neighbour renews a lease and writes, every second. Beside two round trips, the same replica must answer a renewal within 0.7 s, and a write within 2 s.
 func (r *rig) neighbour(g *gateway) (stop func()) {
 	var stopped atomic.Bool
 	var running sync.WaitGroup
@@ -148,7 +144,7 @@ func (r *rig) neighbour(g *gateway) (stop func()) {
 		running.Go(func() {
 			for ; !stopped.Load() && r.ctx.Err() == nil && failures[i] == nil; time.Sleep(time.Second) {
 				began := time.Now()
-				if err := (<-start(g, request, &client{name: "neighbour"})).err; err != nil || time.Since(began) > time.Duration(2+i)*time.Second+2*r.roundTrip {
+				if err := (<-start(g, request, &client{name: "neighbour"})).err; err != nil || time.Since(began) > []time.Duration{700 * ms, 2 * time.Second}[i]+2*r.roundTrip {
 					failures[i] = errors.Join(fmt.Errorf("a neighbour's %v took %v", request, time.Since(began)), err)
 				}
 			}
