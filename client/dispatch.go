@@ -84,6 +84,7 @@ func (c *Client) dispatch(call *call, now time.Time) {
 
 func (c *Client) send(call *call, to *replica, now time.Time) {
 	if len(call.attempts) == maxAttempts {
+		call.attempts[0].withdraw()
 		c.calls.drop(call.attempts[0], false)
 	}
 	connection := c.connect(to, now)
@@ -212,6 +213,7 @@ func (c *Client) giveUp(call *call, why error) {
 		return
 	}
 	for _, a := range call.attempts {
+		a.withdraw()
 		// It was not copied, in case the thin link is the client's own. The next call finds out.
 		if now := time.Now(); a.large && a.connection.departures.underWay(now) {
 			c.replicas.forsake(a.connection.replica, now)

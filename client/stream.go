@@ -153,22 +153,21 @@ func (c *Client) take(connection *connection, room *[]pb.Call) *pb.Calls {
 	if probe := &connection.probe; probe.id != 0 && probe.sent.IsZero() {
 		probe.sent, calls = now, append(calls, pb.Call{Id: probe.id, Wrapped: probeRequest})
 	}
-	if *room = calls; len(calls) == 0 {
-		if !connection.asked {
-			connection.owing = time.Time{} // The calls ended before they could be sent.
-		}
+	if connection.asked = connection.asked || len(calls) > 0; !connection.asked {
+		connection.owing = time.Time{} // The calls ended before they could be sent.
+	}
+	if *room = calls; len(calls) == 0 && connection.givenUp == nil {
 		return nil
 	}
-	connection.asked = true
 	connection.departures.handed(handed)
 	message := &pb.Calls{
-		Calls: convert(calls, func(call *pb.Call) *pb.Call { return call }), Seals: connection.seals,
+		Calls: convert(calls, func(call *pb.Call) *pb.Call { return call }), Seals: connection.seals, GivenUp: connection.givenUp,
 		NotifyAfterMs: uint32(min(c.hedge.notifyAfter().Milliseconds(), math.MaxUint32)),
 	}
 	if len(connection.seals) > 0 {
 		message.SeenIndex = c.witness.newest.Index
 	}
-	connection.seals = nil
+	connection.seals, connection.givenUp = nil, nil
 	return message
 }
 

@@ -2,6 +2,8 @@
 
 2027-01-10
 
+*Since then.* [An echo](a-closed-socket-passed-for-a-client-that-waited.md) has replaced the probes.
+
 **How it showed.** A tester of [the fix for long writes](a-long-write-outlived-its-client.md) put 200 KB by `keelhaul.v1` over 128 kbit/s, with a deadline of 2 s, and then a new value on the same connection. At 15 s the key held the old one.
 And a stock client that hung up during a cut of 2 s had its write applied 2.5 s later.
 

@@ -2,6 +2,8 @@
 
 2027-01-10
 
+*Since then.* [An echo](a-closed-socket-passed-for-a-client-that-waited.md) has replaced the probes.
+
 **How it showed.** A tester of [the slices](../clients/whatever-is-long-crosses-a-gateways-link-in-slices.md) used a link of 128 kbit/s. `keelhaul put` of 130 KB was killed, and its value undid a later put 13 s on.
 So did that of a controller which was cut off from its gateway, 12 s after its timeout. Both were new with the slices. And the clients for Go and Python never got a value of 200 KB, whatever their timeout.
 

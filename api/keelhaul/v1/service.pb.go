@@ -147,7 +147,9 @@ type Calls struct {
 	NotifyAfterMs uint32 `protobuf:"varint,3,opt,name=notify_after_ms,json=notifyAfterMs,proto3" json:"notify_after_ms,omitempty"`
 	// With seals: the latest index that the client has seen. If only a write that a roll
 	// call lost can have had it, the replica logs and counts that, for its operator.
-	SeenIndex     uint64 `protobuf:"varint,4,opt,name=seen_index,json=seenIndex,proto3" json:"seen_index,omitempty"`
+	SeenIndex uint64 `protobuf:"varint,4,opt,name=seen_index,json=seenIndex,proto3" json:"seen_index,omitempty"`
+	// The ids of writes in earlier messages for which the client has stopped waiting. A gateway refuses those that have yet to start.
+	GivenUp       []uint64 `protobuf:"fixed64,5,rep,packed,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -208,6 +210,13 @@ func (x *Calls) GetSeenIndex() uint64 {
 		return x.SeenIndex
 	}
 	return 0
+}
+
+func (x *Calls) GetGivenUp() []uint64 {
+	if x != nil {
+		return x.GivenUp
+	}
+	return nil
 }
 
 type Reply struct {
@@ -935,13 +944,14 @@ const file_keelhaul_v1_service_proto_rawDesc = "" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awrapped\x18\x02 \x01(\fR\awrapped\x12!\n" +
-	"\fheartbeat_ms\x18\x03 \x01(\rR\vheartbeatMs\"\x8d\x01\n" +
+	"\fheartbeat_ms\x18\x03 \x01(\rR\vheartbeatMs\"\xa8\x01\n" +
 	"\x05Calls\x12'\n" +
 	"\x05calls\x18\x01 \x03(\v2\x11.keelhaul.v1.CallR\x05calls\x12\x14\n" +
 	"\x05seals\x18\x02 \x03(\fR\x05seals\x12&\n" +
 	"\x0fnotify_after_ms\x18\x03 \x01(\rR\rnotifyAfterMs\x12\x1d\n" +
 	"\n" +
-	"seen_index\x18\x04 \x01(\x04R\tseenIndex\"\xbc\x02\n" +
+	"seen_index\x18\x04 \x01(\x04R\tseenIndex\x12\x19\n" +
+	"\bgiven_up\x18\x05 \x03(\x06R\agivenUp\"\xbc\x02\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awrapped\x18\x02 \x01(\fR\awrapped\x12.\n" +

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net"
 	"sync"
-	"syscall"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/base/corrupt"
@@ -108,19 +107,6 @@ func (c *Conn) Quiet() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.driver != nil && c.driver.quiet()
-}
-
-// Inspect is Control for any goroutine, in a set or not. It does nothing if the connection is closed, or is no socket.
-func (c *Conn) Inspect(use func(fd int)) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	control := c.Control
-	if bare, ok := c.Conn.(syscall.Conn); ok && c.set == nil {
-		if raw, err := bare.SyscallConn(); err == nil {
-			control = raw.Control
-		}
-	}
-	_ = control(func(fd uintptr) { use(int(fd)) })
 }
 
 func (c *Conn) Read(buffer []byte) (int, error) {

@@ -2,6 +2,7 @@ package access
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"slices"
 	"syscall"
@@ -83,6 +84,8 @@ type account struct {
 	closed bool
 	// awaited may be nil: see SetAwaited.
 	awaited func() bool
+	// echo may be nil: see SetEcho.
+	echo func(context.Context) error
 }
 
 // Occupy charges the caller for standing memory, or with a negative size releases the charge.

@@ -73,8 +73,7 @@ func (c *Caller) join(name string) {
 	}
 	c.principal.Store(joined)
 	ctl.giants.note(c)
-	line, _ := c.conn.(backend.Line) // It is nil where the system cannot tell.
-	c.client.Store(&backend.Client{Name: name, Source: c.source, Line: line})
+	c.client.Store(&backend.Client{Name: name, Source: c.source, Line: c})
 }
 
 // CountRequest tells [Caller.Top] of a request that is not submitted.

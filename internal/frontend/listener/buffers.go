@@ -25,6 +25,7 @@ func checkBuffers(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		conn := r.Context().Value(connKey{}).(*guardedConn)
 		defer conn.arrivals.end()
+		conn.start.expect()
 		if conn.departure.reset(); !conn.arrivals.begin(r) {
 			panic(http.ErrAbortHandler)
 		} else if r.Method == http.MethodOptions && r.RequestURI == "*" {

@@ -1,13 +1,13 @@
 package listener
 
 import (
+	"context"
 	"crypto/tls"
 	"hash/crc32"
 	"net"
 	"sync/atomic"
 
 	"github.com/keelhaul/keelhaul/internal/base/corrupt"
-	"github.com/keelhaul/keelhaul/internal/frontend/access"
 )
 
 var (
@@ -23,6 +23,7 @@ type guardedConn struct {
 	intact    atomic.Pointer[func() bool]
 	arrivals  arrivals
 	departure departure
+	start     headStart
 }
 
 // guardedEnd is more than any client can do without. A write under guardedBytes is not worth two packets: see [socket.writeSmall].
@@ -35,8 +36,9 @@ func (c guardedTLS) ConnectionState() tls.ConnectionState {
 	return c.Conn.(*peekedTLS).ConnectionState()
 }
 
-func guard(conn net.Conn, address *access.Address) net.Conn {
-	guarded := &guardedConn{Conn: conn}
+func guard(conn net.Conn, s *socket) net.Conn {
+	guarded, address := &guardedConn{Conn: conn}, &s.address
+	address.Caller.SetEcho(func(ctx context.Context) error { return s.echo(ctx, guarded) })
 	address.Guard = func(intact func() bool) { guarded.intact.Store(&intact) }
 	address.Guard(nil)
 	if _, secure := conn.(*peekedTLS); secure {
@@ -57,9 +59,9 @@ func (c *guardedConn) Write(data []byte) (int, error) {
 		c.Close()
 		return 0, errCorruptReply
 	} else if len(data) < guardedBytes {
-		return c.Conn.Write(data)
+		return c.start.write(c.Conn, data)
 	}
-	written, err := c.Conn.Write(data[:len(data)-guardedEnd])
+	written, err := c.start.write(c.Conn, data[:len(data)-guardedEnd])
 	if err != nil {
 		return written, err
 	}

@@ -25,7 +25,7 @@ func (l *Listener) route(s *socket, toHTTP *handoff) {
 		l.json.Store(descriptor, s)
 		context.AfterFunc(s.open, func() { l.json.CompareAndDelete(descriptor, s) })
 		s.address.Sender, s.address.Age = s, s.age
-		toHTTP.give(guard(conn, &s.address))
+		toHTTP.give(guard(conn, s))
 	default:
 		s.polled = true
 		s.address.Caller.Occupy(polledBytes - routineBytes)

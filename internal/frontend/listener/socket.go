@@ -6,7 +6,6 @@ import (
 	"net"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -46,8 +45,6 @@ type line struct {
 	conn *poll.Conn
 	// notify lets a handshake that waits for a turn notice that it has been evicted.
 	notify context.CancelFunc
-	// calm is nil, or ends the probes that Silence has begun.
-	calm *time.Timer
 }
 
 func (l *line) Close() error {

@@ -1,6 +1,7 @@
 package listener
 
 import (
+	"cmp"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -17,4 +18,14 @@ func (s *socket) age() (age time.Duration) {
 		}
 	})
 	return age
+}
+
+// unacknowledged is how many of the bytes that were written the client's machine has yet to take.
+func (s *socket) unacknowledged() (bytes int, err error) {
+	closed := s.raw.Control(func(descriptor uintptr) {
+		var size uint32
+		size, err = unix.IoctlGetUint32(int(descriptor), unix.SIOCOUTQ)
+		bytes = int(size)
+	})
+	return bytes, cmp.Or(closed, err)
 }

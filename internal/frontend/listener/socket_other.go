@@ -3,6 +3,7 @@
 package listener
 
 import (
+	"errors"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -11,3 +12,5 @@ import (
 const hangUp = unix.POLLHUP
 
 func (*socket) age() time.Duration { return 0 }
+
+func (*socket) unacknowledged() (int, error) { return 0, errors.ErrUnsupported }

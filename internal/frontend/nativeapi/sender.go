@@ -2,6 +2,7 @@ package nativeapi
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
@@ -26,4 +27,40 @@ func (s sender) Presence() backend.Presence {
 		return backend.Gone
 	}
 	return backend.Waiting
+}
+
+// A write is the sender of one write on a gateway's stream, which may outlive its client's wait for that.
+type write struct {
+	sender
+	givenUp atomic.Bool
+}
+
+func (w *write) Presence() backend.Presence {
+	if w.givenUp.Load() {
+		return backend.Gone
+	}
+	return w.sender.Presence()
+}
+
+// senderOf needs the mutex.
+func (s *stream) senderOf(id uint64, request *backend.Request) backend.Sender {
+	whole, distant := s.sender.(sender)
+	if !distant || request.ReadOnly || request.Renewal {
+		return s.sender
+	} else if s.writes == nil {
+		s.writes = map[uint64]*write{}
+	}
+	w := &write{sender: whole}
+	s.writes[id] = w
+	return w
+}
+
+func (s *stream) giveUp(ids []uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, id := range ids {
+		if w := s.writes[id]; w != nil {
+			w.givenUp.Store(true)
+		}
+	}
 }

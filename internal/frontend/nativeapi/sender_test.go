@@ -6,10 +6,11 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 )
 
-// endlessLink is a gateway's backend, whose writes cross until their clients have gone.
+// endlessLink is a gateway's backend, whose adds cross until their clients have gone.
 type endlessLink struct {
 	backend.Backend
 	senders chan backend.Sender
@@ -18,7 +19,7 @@ type endlessLink struct {
 func (endlessLink) Crossing() bool { return true }
 
 func (l endlessLink) Submit(request backend.Request, done func(backend.Reply, error)) {
-	if request.ReadOnly {
+	if opened, _ := pb.UnwrapRequest(request.Wrapped); opened.GetAdd() == nil {
 		l.Backend.Submit(request, done)
 		return
 	}
@@ -53,4 +54,29 @@ func TestAGatewayLearnsThatANativeCallWasCancelled(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAGatewayLearnsWhichOfAStreamsWritesWasGivenUp(t *testing.T) {
+	link := endlessLink{newBackend(t), make(chan backend.Sender, 2)}
+	_, api := serve(t, link)
+	stream := must(api.Stream(t.Context()))
+	must(0, stream.Send(&pb.Calls{Calls: []*pb.Call{{Id: 1, Wrapped: add}, {Id: 2, Wrapped: add}}}))
+	awaited, _ := <-link.senders, <-link.senders
+	must(0, stream.Send(&pb.Calls{GivenUp: []uint64{2, 3}}))
+	replies := must(stream.Recv()).Replies
+	if len(replies) != 1 || replies[0].Id != 2 || replies[0].Failure != pb.Failure_FAILURE_REFUSED || awaited.Presence() != backend.Waiting {
+		t.Errorf("the replies are %v, and the other write's client counts as %v", replies, awaited.Presence())
+	}
+}
+
+func TestTheGoClientWithdrawsAWriteThatItGivesUp(t *testing.T) {
+	link := endlessLink{newBackend(t), make(chan backend.Sender, 1)}
+	gateway, _ := serve(t, link)
+	c := must(client.New(client.Config{Endpoints: []string{gateway.address}, OnlyEndpoints: true, HedgeAfter: time.Hour, Timeout: time.Hour}))
+	defer c.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	go c.Do(ctx, client.Add("n", 1))
+	sender := <-link.senders
+	cancel()
+	eventually(t, "the write's client has gone", func() bool { return sender.Presence() == backend.Gone })
 }

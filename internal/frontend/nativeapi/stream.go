@@ -75,6 +75,8 @@ type stream struct {
 	mutex          sync.Mutex
 	inFlight, held int
 	outbox         []pb.Reply
+	// writes has those that are in flight, at a gateway.
+	writes map[uint64]*write
 	// seal came with the latest reply, and repairing is what that said of the replica.
 	seal      []byte
 	repairing bool
@@ -124,7 +126,8 @@ func (s *stream) Receive(m rpc.Message) bool {
 			s.presented, s.seenIndex = append(s.presented, bytes.Clone(seal)), int64(s.in.SeenIndex)
 		}
 	}
-	s.in.Seals = nil
+	s.giveUp(s.in.GivenUp)
+	s.in.Seals, s.in.GivenUp = nil, nil
 	s.startCalls()
 	return true
 }
@@ -244,9 +247,10 @@ func (s *stream) start(call *pb.Call) bool {
 			s.restartWaiting()
 		}
 		s.charge(size)
+		request.Sender = s.senderOf(call.Id, &request)
 		s.mutex.Unlock()
 		p := newPending()
-		p.stream, p.id, p.size, request.Arrived, request.Sender = s, call.Id, size, s.arrived, s.sender
+		p.stream, p.id, p.size, request.Arrived = s, call.Id, size, s.arrived
 		s.call.Caller().Submit(s.service.backend, request, p.done)
 		return true
 	}
@@ -281,6 +285,9 @@ func (p *pending) finish(reply backend.Reply, err error) {
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if delete(s.writes, id); len(s.writes) == 0 { // A map never shrinks, and most streams are idle.
+		s.writes = nil
+	}
 	s.inFlight--
 	s.charge(-size)
 	if size := len(reply.Wrapped); err == nil && (!s.fits(size) || !s.call.Caller().HasRoom(size)) {

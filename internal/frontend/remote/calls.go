@@ -17,7 +17,7 @@ import (
 //
 //  1. It is sent again only after a refusal. Reads and renewals may be sent again at any time.
 //  2. The replica starts it only under a short permit, which counts from a beat and ends by its client's deadline. Then it is stale.
-//  3. It gets a permit only while its client waits, and is withdrawn if that client leaves. Once it has taken longer than calls usually last, that needs proof.
+//  3. It gets a permit only while its client waits, and is withdrawn if that client leaves. If it was prolonged, the client must say that it waits.
 //  4. Its outcome is called unknown only once it is stale, or by the replica.
 //  5. No write takes a new link while one on an old link has no outcome, and is not stale.
 
@@ -58,6 +58,8 @@ type call struct {
 	refused time.Time
 	pause   time.Duration
 	crossing
+	// echo is nil unless it is a client's write, and was prolonged.
+	echo *echo
 	// excused is the part of its age that it has spent on an outage, or in crossing. No queue of the group's caused that.
 	excused time.Duration
 }
@@ -89,15 +91,24 @@ func (c *call) left(now time.Time) time.Duration {
 	return 0
 }
 
-func (c *call) presence() backend.Presence {
-	presence := backend.Waiting
-	if c.Sender != nil {
-		presence = c.Sender.Presence()
+// news is what has come of the call's client unasked.
+func (c *call) news() backend.Presence {
+	if c.Sender == nil {
+		return backend.Waiting
 	}
-	if presence == backend.Gone || c.overtime.IsZero() {
-		return presence
+	return c.Sender.Presence()
+}
+
+// presence looks at the echo first, since a hang-up comes before that.
+func (c *call) presence(now time.Time) backend.Presence {
+	echoed := backend.Waiting
+	if c.echo != nil {
+		echoed = c.echo.presence(now)
 	}
-	return c.proven(presence)
+	if news := c.news(); news == backend.Gone || echoed == backend.Waiting {
+		return news
+	}
+	return echoed
 }
 
 // deadline is when the call is given up, by its client or by this gateway.
@@ -214,7 +225,7 @@ func (l *link) mayTake(call *call, fenced bool, now time.Time) backend.Presence 
 	case fenced && call.once(), now.Sub(l.beatAt) > l.patience()/2:
 		return backend.Unheard
 	}
-	return call.presence()
+	return call.presence(now)
 }
 
 func (l *link) take(call *call, now time.Time) *pb.Envelope {
@@ -346,7 +357,7 @@ func (l *link) reviewWrites(inUse bool, pause time.Duration, now time.Time) {
 		if !call.once() || call.withdrawn || call.on != nil {
 			continue
 		}
-		switch presence := call.presence(); {
+		switch presence := call.presence(now); {
 		case presence == backend.Gone || !inUse:
 			call.withdrawn, withdrawn = true, append(withdrawn, id)
 		case presence == backend.Waiting:

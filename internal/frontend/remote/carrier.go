@@ -19,6 +19,8 @@ type world interface {
 	connect(*link) wire
 	Settle(_ batcher.Ticket, i int, _ backend.Reply, _ error)
 	Prolong(_ batcher.Ticket, i int, now time.Time) (due time.Time)
+	// ask has a client asked for an echo.
+	ask(backend.Line) <-chan answer
 	tell(changes [][]byte, sealed *pb.SealedIndex)
 	// report answers a census.
 	report(to pb.GatewaysClient)

@@ -22,11 +22,6 @@ const (
 	prolongAfter = 500 * time.Millisecond
 	// It does so for at most mostCrossings of its request and its reply, so that no call keeps a link busy for ever.
 	mostCrossings = 6
-	// A write in its overtime gets a permit only within freshProof of a packet from its client. Any call that was prolonged
-	// ends if its client has been silent for longestSilence.
-	freshProof, longestSilence = 250 * time.Millisecond, 5 * time.Second
-	// A write ends once its client has missed a probe. After a cut, a socket that was closed answers before it repeats its hang-up.
-	missedProbe = 2 * time.Second
 )
 
 var (
@@ -46,24 +41,6 @@ type crossing struct {
 	// crossings counts those for which it was prolonged, and slow is set if this is one.
 	crossings int
 	slow      bool
-	// overtime is zero, or when the call would have ended had it not been prolonged.
-	overtime time.Time
-}
-
-// proven is the presence of a prolonged call's client, of which there is no bad news. A client that has been cut off sends
-// none, and may by now have given its write up and made another.
-func (c *call) proven(presence backend.Presence) backend.Presence {
-	known, silence := c.Client != nil && c.Client.Line != nil, time.Duration(0)
-	if known {
-		silence = c.Client.Line.Silence()
-	}
-	switch {
-	case silence > longestSilence, silence > missedProbe && c.once():
-		return backend.Gone
-	case c.once() && c.Client != nil && time.Now().After(c.overtime) && (!known || silence > freshProof):
-		return backend.Unheard
-	}
-	return presence
 }
 
 // urgent reports whether a call is short, and a renewal or the gateway's own. It waits for no turn.
@@ -160,7 +137,7 @@ func (c *carrier) reviewCrossings(now time.Time) {
 		}
 		if call.on == nil {
 			return false
-		} else if call.slow && call.presence() == backend.Gone {
+		} else if call.slow && call.news() == backend.Gone {
 			c.fail(call, backend.ErrGivenUp)
 			return true
 		}
@@ -174,7 +151,7 @@ func (c *carrier) reviewCrossings(now time.Time) {
 			case l.fetches(call, id):
 				delete(l.calls, id)
 				c.fail(call, errFetching)
-			case call.slow && call.presence() == backend.Gone && !now.Before(call.stale):
+			case call.slow && call.news() == backend.Gone && !now.Before(call.stale):
 				delete(l.calls, id)
 				c.fail(call, errUnread)
 			default:
@@ -203,8 +180,8 @@ func (c *carrier) prolong(call *call, now time.Time) {
 		return
 	}
 	if call.left(now) < batcher.ReplyTimeout-prolongAfter && (call.slow || call.crossings < mostCrossings) {
-		if call.overtime.IsZero() {
-			call.overtime = call.due
+		if call.echo == nil && call.once() && call.Client != nil {
+			call.echo = &echo{heard: call.due.Add(dueMargin - batcher.ReplyTimeout), line: call.Client.Line, world: c.world}
 		}
 		if call.due = c.world.Prolong(call.ticket, call.index, now).Add(-dueMargin); !call.slow {
 			call.slow, call.crossings = true, max(call.crossings, 0)+1

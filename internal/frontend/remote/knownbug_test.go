@@ -2,6 +2,7 @@ package remote
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -40,6 +41,21 @@ func TestKnownBugAFarGatewayThatIsCutOffEndsAStockWatchLate(t *testing.T) {
 			wrong = errors.New("the watch is still open, and silent")
 		}
 		r.within(2600*ms, "the watch is ended", w.ended)
+		knownbug.Shows(t, wrong)
+	})
+}
+
+// The proxy answers the echo, and has had no news of its client. The gateway gets the same bytes as from one that waits.
+func TestKnownBugALongWriteOutlivesAClientThatIsCutOffFromItsProxy(t *testing.T) {
+	story(t, 1, func(r *rig) {
+		proxy := new(client)
+		outcome := start(r.gatewayOver(16_000), put("breaker", strings.Repeat("c", 200_000)), proxy)
+		time.Sleep(5 * time.Second)
+		r.must(do(r.Backend, put("breaker", "open")).err)
+		var wrong error
+		if <-outcome; r.value("breaker") != "open" {
+			wrong = errors.New("it applied late")
+		}
 		knownbug.Shows(t, wrong)
 	})
 }

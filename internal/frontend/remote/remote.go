@@ -5,6 +5,7 @@
 //
 //	calls.go     when a request may be sent, sent again, or called unknown
 //	crossing.go  how a long request or reply crosses in slices, and for how long it may
+//	echo.go      whether the client of a slow write still waits
 //	choice.go    which replica to use
 //	link.go      what is known of one link
 //	seen.go      what a new link must not go back from

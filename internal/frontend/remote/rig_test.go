@@ -342,18 +342,28 @@ func (g *gateway) inUse() *replica {
 
 // A client may leave while its request is under way.
 type client struct {
-	name     string
-	gone     atomic.Bool
-	cut      atomic.Pointer[time.Time]
+	name string
+	// gone is set once the gateway knows that it has left, and closed if only an echo would show that.
+	gone, closed, cut atomic.Bool
+	// mute is set if it cannot be asked.
+	mute     bool
 	deadline time.Time
 }
 
-// Silence has it answer once a second, until it is cut off.
-func (c *client) Silence() time.Duration {
-	if cut := c.cut.Load(); cut != nil {
-		return time.Since(cut.Truncate(time.Second))
+// Echo is answered once the client is not cut off. A hang-up that the cut has held comes first.
+func (c *client) Echo(ctx context.Context) error {
+	if c.mute {
+		return errors.ErrUnsupported
 	}
-	return time.Since(time.Now().Truncate(time.Second))
+	ctx, cancel := context.WithTimeout(ctx, access.EchoWait)
+	defer cancel()
+	for c.cut.Load() && ctx.Err() == nil {
+		time.Sleep(5 * time.Millisecond)
+	}
+	if c.closed.Load() {
+		c.gone.Store(true)
+	}
+	return ctx.Err()
 }
 
 func (c *client) Deadline() (time.Time, bool) { return c.deadline, !c.deadline.IsZero() }

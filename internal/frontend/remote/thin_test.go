@@ -9,7 +9,6 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/lane"
@@ -48,7 +47,7 @@ func TestALongWriteAppliesOnlyIfItsClientWaitsForIt(t *testing.T) {
 			outcome := start(g, put("k", value), writer)
 			time.Sleep(30 * time.Second)
 			began := time.Now()
-			if r.must(do(g, renew(lease)).err); time.Since(began) > 500*ms || !g.Crossing() {
+			if r.must(do(g, renew(lease)).err); time.Since(began) > 300*ms || !g.Crossing() {
 				t.Errorf("a renewal took %v meanwhile, and that it is crossing is %v", time.Since(began), g.Crossing())
 			}
 			writer.gone.Store(!waits)
@@ -224,8 +223,8 @@ func TestTheLongWriteOfAClientThatIsCutOffDoesNotUndoItsNext(t *testing.T) {
 			g, writer := r.gatewayOver(16_000), new(client)
 			outcome := start(g, put("breaker", strings.Repeat("c", 200_000)), writer)
 			time.Sleep(cut)
-			writer.cut.Store(new(time.Now()))
-			time.Sleep(freshProof + 300*ms)
+			writer.cut.Store(true)
+			time.Sleep(freshEcho + 300*ms)
 			r.must(do(r.Backend, put("breaker", "open")).err)
 			<-outcome
 			if time.Sleep(5 * time.Second); r.value("breaker") != "open" || g.Crossing() {
@@ -281,34 +280,46 @@ func TestAWatchThatIsBehindBeatsWhileChangesFillTheLink(t *testing.T) {
 	})
 }
 
-// lateAfterCut reports whether a long write undoes its client's next. That client hangs up during a cut, after which
-// its machine answers probes, while its hang-up has yet to be sent again.
-func lateAfterCut(t *testing.T, lasts time.Duration) (late bool) {
+// The client hangs up during a cut, after which its hang-up has yet to be sent again.
+func TestALongWriteDoesNotOutliveAHangUpThatACutDelays(t *testing.T) {
+	for size, after := range map[int]time.Duration{200_000: 10 * time.Second, 30_000: time.Second} {
+		for _, lasts := range []time.Duration{0, 500 * ms, 2200 * ms, 5 * time.Second} {
+			story(t, 1, func(r *rig) {
+				g, writer := r.gatewayOver(16_000), new(client)
+				outcome := start(g, put("breaker", strings.Repeat("c", size)), writer)
+				time.Sleep(after)
+				writer.cut.Store(true)
+				writer.closed.Store(true)
+				r.must(do(r.Backend, put("breaker", "open")).err)
+				time.Sleep(lasts)
+				writer.cut.Store(false)
+				err := (<-outcome).err
+				if time.Sleep(5 * time.Second); r.value("breaker") != "open" || !errors.Is(err, backend.ErrRefused) {
+					t.Errorf("after a cut of %v, %d bytes applied late, or were not refused: %v", lasts, size, err)
+				}
+			})
+		}
+	}
+}
+
+func TestALongWriteOutlastsACutIfItsClientWaits(t *testing.T) {
 	story(t, 1, func(r *rig) {
 		g, writer := r.gatewayOver(16_000), new(client)
-		outcome := start(g, put("breaker", strings.Repeat("c", 200_000)), writer)
+		outcome := start(g, put("k", strings.Repeat("v", 200_000)), writer)
+		writer.cut.Store(true)
 		time.Sleep(10 * time.Second)
-		writer.cut.Store(new(time.Now()))
-		r.must(do(r.Backend, put("breaker", "open")).err)
-		time.Sleep(lasts)
-		writer.cut.Store(nil)
-		<-outcome
-		time.Sleep(5 * time.Second)
-		late = r.value("breaker") != "open"
+		writer.cut.Store(false)
+		r.must((<-outcome).err)
 	})
-	return late
 }
 
-func TestALongWriteEndsOnceItsClientHasMissedAProbe(t *testing.T) {
-	if lateAfterCut(t, 2200*ms) {
-		t.Error("it applied late")
+func TestTheWriteOfAClientThatCannotBeAskedHasOnlyItsUsualTime(t *testing.T) {
+	for size, applies := range map[int]bool{30_000: true, 100_000: false} {
+		story(t, 1, func(r *rig) {
+			err := (<-start(r.gatewayOver(16_000), put("k", strings.Repeat("v", size)), &client{mute: true})).err
+			if r.value("k") != "" != applies || applies != (err == nil) || !applies && !errors.Is(err, backend.ErrRefused) {
+				t.Errorf("%d bytes ended with %v", size, err)
+			}
+		})
 	}
-}
-
-func TestKnownBugALongWriteOutlivesAHangUpThatAShortCutDelays(t *testing.T) {
-	var wrong error
-	if lateAfterCut(t, 500*ms) {
-		wrong = errors.New("it applied late")
-	}
-	knownbug.Shows(t, wrong)
 }

@@ -5,18 +5,17 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
 )
 
 // A client sends the cancellation of a call before its answer to any later ping. So a call that is still open
 // when that answer comes had not been given up when the ping left, however long the network held either.
 
-// echoWait is how long a call waits for that answer.
-const echoWait = 4 * time.Second
-
 // echoes has one ping under way, since a client takes many for a flood.
 //
 // Invariant: asked is closed by the answer to payload, and next by that to a ping which has not left.
-// Restored: a ping that is unanswered after echoWait is given up, as its calls have.
+// Restored: a ping that is unanswered after [access.EchoWait] is given up, as its calls have.
 type echoes struct {
 	payload     [8]byte
 	sent        time.Time
@@ -28,7 +27,7 @@ func (e *echoes) ask(l *loop) <-chan struct{} {
 		e.next = make(chan struct{})
 	}
 	answered := e.next
-	if e.asked == nil || time.Since(e.sent).Abs() >= echoWait {
+	if e.asked == nil || time.Since(e.sent).Abs() >= access.EchoWait {
 		e.send(l)
 	}
 	return answered
@@ -48,22 +47,25 @@ func (e *echoes) hear(l *loop, payload [8]byte) {
 	}
 }
 
-// Echo implements [access.Echoer].
-func (r *routine) Echo(ctx context.Context) bool {
-	c, asked := r.call.conn, make(chan (<-chan struct{}), 1)
+// echo is [backend.Line.Echo] for HTTP/2.
+func (c *conn) echo(ctx context.Context) error {
+	asked := make(chan (<-chan struct{}), 1)
 	c.loop.post(func() {
 		asked <- c.echoes.ask(c.loop)
 		c.answer()
 	})
-	ctx, cancel := context.WithTimeout(ctx, echoWait)
-	defer cancel()
 	for answered := (<-chan struct{})(nil); ; {
 		select {
 		case answered = <-asked:
 		case <-answered:
-			return !r.call.gone.Load()
+			return nil
 		case <-ctx.Done():
-			return false
+			return ctx.Err()
 		}
 	}
+}
+
+// Echo implements [access.Echoer].
+func (r *routine) Echo(ctx context.Context) bool {
+	return r.call.Caller().Echo(ctx) == nil && !r.call.gone.Load()
 }
