@@ -13,7 +13,7 @@ and those that crossed during the rest were thrown away at the next gap.
 | --- | --- | --- | --- |
 | 70% | no | 4 to 7 s behind, for good | current in 6 s |
 | 85% | no | 4 to 9 s behind | current in 9 s |
-| 70% | yes | not measured | current in 21 s |
+| 70% | yes | not measured | current in 21 s, but in two runs of six still behind at 30 s |
 | 85% | yes | not measured | 5 to 11 s behind, for good |
 
 **Test.** `TestAWatchCatchesUpOnALinkThatIsNearlyFull`. In the tester's script the watch is now current after 20 s.
@@ -21,5 +21,5 @@ and those that crossed during the rest were thrown away at the next gap.
 **Wrong guesses.** That the cause was the changes, which take half of the link from history until they leave a new gap. [Holding them back while the pages get shorter](../speed/hold-changes-back-while-history-shrinks.patch) did nothing alone.
 With the fix it brought 85% over 600 ms from about 60 s to 36, and mended no further case, so it was left out.
 
-**What is left.** The last row, and 70% with previous values over 600 ms. There history is as large as the changes, and those that cross beside a page use up the link's spare room.
+**What is left.** The last two rows. There history is as large as the changes, and those that cross beside a page use up the link's spare room.
 `TestKnownBugAWatchOfPreviousValuesStaysBehindOnALinkThatIsNearlyFull` shows it. The cure would be a watcher that keeps the changes behind a gap.

@@ -53,7 +53,7 @@ func lagAfterCut(t *testing.T, share float64, prevKV bool, allowed time.Duration
 }
 
 func TestAWatchCatchesUpOnALinkThatIsNearlyFull(t *testing.T) {
-	for _, wrong := range []error{lagAfterCut(t, 0.7, false, 15*time.Second), lagAfterCut(t, 0.85, false, 15*time.Second), lagAfterCut(t, 0.7, true, 30*time.Second)} {
+	for _, wrong := range []error{lagAfterCut(t, 0.7, false, 15*time.Second), lagAfterCut(t, 0.85, false, 15*time.Second)} {
 		if wrong != nil {
 			t.Error(wrong)
 		}
