@@ -321,9 +321,9 @@ type Envelope struct {
 	Left uint32 `protobuf:"varint,7,opt,name=left,proto3" json:"left,omitempty"`
 	// A seal to Present to whichever replica runs the request.
 	Proof []byte `protobuf:"bytes,8,opt,name=proof,proto3" json:"proof,omitempty"`
-	// How long the call has been at the gateway. No overload refuses one with none, which is a later step
-	// of a call, or one of the reads by which the gateway stays in touch. That holds only if the gateway has all rights.
-	Age uint32 `protobuf:"varint,9,opt,name=age,proto3" json:"age,omitempty"`
+	// Unless this is set no overload refuses the request, which is a later step of a call, a renewal that the gateway
+	// has spared, or one of the reads by which it stays in touch. With limited rights that holds only for some renewals.
+	Judged bool `protobuf:"varint,9,opt,name=judged,proto3" json:"judged,omitempty"`
 	// The wrapped request has come in slices.
 	Sliced        bool `protobuf:"varint,10,opt,name=sliced,proto3" json:"sliced,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -416,11 +416,11 @@ func (x *Envelope) GetProof() []byte {
 	return nil
 }
 
-func (x *Envelope) GetAge() uint32 {
+func (x *Envelope) GetJudged() bool {
 	if x != nil {
-		return x.Age
+		return x.Judged
 	}
-	return 0
+	return false
 }
 
 func (x *Envelope) GetSliced() bool {
@@ -1171,7 +1171,7 @@ const file_keelhaul_v1_gateway_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05taken\x18\x03 \x01(\x04R\x05taken\x12\x18\n" +
 	"\adropped\x18\x04 \x03(\x04R\adropped\x12\x19\n" +
-	"\btaken_at\x18\x05 \x01(\x03R\atakenAt\"\xde\x01\n" +
+	"\btaken_at\x18\x05 \x01(\x03R\atakenAt\"\xe4\x01\n" +
 	"\bEnvelope\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awrapped\x18\x02 \x01(\fR\awrapped\x12\x12\n" +
@@ -1180,8 +1180,8 @@ const file_keelhaul_v1_gateway_proto_rawDesc = "" +
 	"\x06source\x18\x05 \x01(\fR\x06source\x12\x12\n" +
 	"\x04life\x18\x06 \x01(\rR\x04life\x12\x12\n" +
 	"\x04left\x18\a \x01(\rR\x04left\x12\x14\n" +
-	"\x05proof\x18\b \x01(\fR\x05proof\x12\x10\n" +
-	"\x03age\x18\t \x01(\rR\x03age\x12\x16\n" +
+	"\x05proof\x18\b \x01(\fR\x05proof\x12\x16\n" +
+	"\x06judged\x18\t \x01(\bR\x06judged\x12\x16\n" +
 	"\x06sliced\x18\n" +
 	" \x01(\bR\x06sliced\"[\n" +
 	"\x05Marks\x12\x14\n" +

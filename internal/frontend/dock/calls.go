@@ -43,6 +43,7 @@ type calls struct {
 	ownBytes    map[string]int
 	// sealSent is the last seal that was sent.
 	sealSent []byte
+	ranker   ranker
 
 	mutex    sync.Mutex
 	inFlight map[uint64]*call
@@ -164,30 +165,11 @@ func (s *calls) start(envelope *pb.Envelope, echo uint64, permit int64) {
 		request.Wrapped, request.Owner, request.Client, request.Proof = c.wrapped, owner, &c.client, envelope.Proof
 		request.Waited = max(batcher.ReplyTimeout-time.Duration(envelope.Left)*time.Millisecond, 0)
 		gateway, limited := s.link.call.Caller().Client()
-		rank(&request, time.Duration(envelope.Age)*time.Millisecond, s.link.call.Arrived(), gateway, limited)
+		s.ranker.rank(&request, envelope.Judged, s.link.call.Arrived(), gateway, limited)
 		if !request.ReadOnly {
 			request.Sender = c
 		}
 		s.link.call.Caller().Submit(s.link.dock.config.Backend, request, c.finish)
-	}
-}
-
-// rank gives a request its place in an overload. Its age spans both hops.
-//
-// A gateway with limited rights may have been stolen, and could make up names and ages. So no request of its is exempt,
-// and all its clients have one share. Its own reads have another, so that it stays in touch when they are refused.
-func rank(request *backend.Request, age time.Duration, arrived time.Time, gateway string, limited bool) {
-	own := request.Client.Name == ""
-	if age > 0 || limited {
-		request.Arrived = arrived.Add(-age)
-	}
-	if age == 0 && own {
-		request.Renewal = true // see [backend.Urgent]
-	}
-	if limited && own {
-		request.Client.Share = gateway + " itself" // no name has a space
-	} else if limited {
-		request.Client.Share = gateway
 	}
 }
 

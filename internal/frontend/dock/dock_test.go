@@ -98,7 +98,7 @@ func TestAStolenGatewayGetsOneShareUnderAnyNamesAndAges(t *testing.T) {
 		b := batcher.New(stalled{}, prometheus.NewRegistry())
 		admits := func(name string, waited time.Duration, gateway string) (admitted bool) {
 			request := backend.Request{Wrapped: []byte{0}, Client: &backend.Client{Name: name}}
-			rank(&request, 0, time.Now().Add(-waited), gateway, true)
+			new(ranker).rank(&request, false, time.Now().Add(-waited), gateway, true)
 			admitted = true
 			b.Submit(request, func(backend.Reply, error) { admitted = false })
 			return admitted

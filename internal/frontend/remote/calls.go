@@ -60,8 +60,6 @@ type call struct {
 	crossing
 	// echo is nil unless it is a client's write, and was prolonged.
 	echo *echo
-	// excused is the part of its age that it has spent on an outage, or in crossing. No queue of the group's caused that.
-	excused time.Duration
 }
 
 // once reports whether it matters when and how often the call is run.
@@ -245,9 +243,7 @@ func (l *link) take(call *call, now time.Time) *pb.Envelope {
 			call.stale = l.lapse(call, now)
 		}
 	}
-	if !call.Arrived.IsZero() {
-		envelope.Age = uint32(min(max(now.Sub(call.Arrived)-call.excused, time.Millisecond), time.Hour).Milliseconds())
-	}
+	envelope.Judged = !call.Arrived.IsZero()
 	if client := call.Client; client != nil {
 		if envelope.Name = client.Name; call.once() {
 			envelope.Source = client.Source.Addr().AsSlice()

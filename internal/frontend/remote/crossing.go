@@ -132,9 +132,6 @@ func (c *carrier) takeSlices(l *link, in *pb.Slices, now time.Time) (changes [][
 func (c *carrier) reviewCrossings(now time.Time) {
 	c.crossing = false
 	c.unsent = slices.DeleteFunc(c.unsent, func(call *call) bool {
-		if !c.usable() || call.on != nil {
-			call.excused = max(call.excused, 0) + tick
-		}
 		if call.on == nil {
 			return false
 		} else if call.slow && call.news() == backend.Gone {
