@@ -8,7 +8,7 @@ import (
 )
 
 // Reach is a guess at what some requests will touch in the store. A cold store reads ahead by it, and
-// rations the requests that would wait for the disk. It decides no answer.
+// a request waits by it for the disk. It decides no answer.
 type Reach struct {
 	// Keys has the keys, and the first of each range.
 	Keys [][]byte
@@ -17,6 +17,9 @@ type Reach struct {
 	// Writes is set by [ReachOf] unless the request only gets a key or a range.
 	Writes bool
 }
+
+// HistoryBounds returns where history lies in the store. Entries trim it from its start.
+func HistoryBounds() (from, to []byte) { return pages.all().from, pages.all().to }
 
 // ReachOf returns the reach of a wrapped request.
 func ReachOf(wrapped []byte) (reach Reach) {

@@ -29,20 +29,21 @@ type coldStart struct {
 	// opening stands in for the store until that is open, and goes with a start. Meanwhile nothing is saved, cleaned or told to a peer.
 	opening   *checkpoint.Opening
 	unresumed uint16
-	turn      uint8
 	// relieved is the node's word that no request waits for this replica's disk, and serving that
 	// the replay is over. Any goroutine may use them.
 	relieved, serving atomic.Bool
 }
 
-func (c *coldStart) deference() checkpoint.Deference {
-	switch {
-	case c.relieved.Load(), c.serving.Load() && c.opening != nil: // nothing is saved before that ends
-		return checkpoint.ToNobody
-	case c.serving.Load():
-		return checkpoint.ToSomeRequests
+func (c *coldStart) duty() checkpoint.Duty {
+	switch relieved, serving := c.relieved.Load(), c.serving.Load(); {
+	case (relieved || serving) && c.opening != nil:
+		return checkpoint.Opens
+	case relieved:
+		return checkpoint.NoDuty
+	case serving:
+		return checkpoint.Serving
 	}
-	return checkpoint.ToAllRequests
+	return checkpoint.Replaying
 }
 
 // findStart reports whether the store will be opened in the background.
@@ -123,7 +124,7 @@ func (k *checkpointer) tendStart(mail any) {
 	if _, ticked := mail.(Tick); !ticked || c.start == nil {
 		return
 	}
-	c.start.Tick(!k.loaded, c.deference())
+	c.start.Tick(!k.loaded, c.duty())
 	if !k.loaded && k.order.Order != 0 {
 		c.unresumed = min(c.unresumed, unresumedTicks) + 1
 	}
@@ -149,14 +150,11 @@ func (k *checkpointer) closeStart() {
 	}
 }
 
-// warm does a step of the opening or of the reading, and reports whether there is more to do at once.
-// The opening has seven turns in eight, since nothing is saved before it ends.
+// warm does a step of the reading and of the opening, and reports whether there is more to do at once.
 func (k *checkpointer) warm() (more bool) {
 	c := &k.cold
-	if c.turn++; c.start != nil && (c.turn%8 == 0 || c.opening == nil) && !c.start.Finished() && c.start.Step() {
-		return true
-	}
-	return c.opening != nil && c.start.InSpareTime(k.stepOpening)
+	more = c.start != nil && !c.start.Finished() && c.start.Step()
+	return c.opening != nil && c.start.InSpareTime(k.stepOpening) || more
 }
 
 func (k *checkpointer) resume(savepoint protocol.Checkpoint, old *merkle.Store) (*merkle.Store, protocol.AppliedState, *checkpoint.Start) {
@@ -219,11 +217,18 @@ func (m *stateMachine) resume(savepoint protocol.Checkpoint, disk storage) bool 
 	return true
 }
 
+// historyAhead is how many of history's oldest chunks are kept warm. Entries trim a few dozen in a tick.
+const historyAhead = 512
+
 // warm takes in the chunks that have been read in the background.
-func (m *stateMachine) warm(mail any) {
+func (m *stateMachine) warm(mail any, post func(any)) {
+	if m.start != nil {
+		m.start.TakeFetched(m.store)
+	}
 	if _, ticked := mail.(Tick); !ticked {
 		return
 	}
+	defer m.tickGate(post)
 	if m.start == nil {
 		if m.sound() {
 			m.unproven = max(min(m.unproven, m.passTicks()), 1) - 1
@@ -232,7 +237,15 @@ func (m *stateMachine) warm(mail any) {
 	}
 	if m.start.Feed(m.store); m.start.Finished() {
 		m.start = nil
-		m.gate.tick(nil, 0, 0)
+		return
+	}
+	var parts []checkpoint.Part
+	from, to := kv.HistoryBounds()
+	for _, slot := range m.store.ColdSlots(from, to, historyAhead) {
+		parts = append(parts, checkpoint.Part(slot))
+	}
+	if len(parts) >= historyAhead/8 { // so that neighbors share a read
+		m.start.Ask(checkpoint.ForScan, parts)
 	}
 }
 
@@ -259,14 +272,14 @@ func (m *stateMachine) expectReads(data []byte) {
 // lateTick is a delay that can cost a renewal its answer. A shorter one only puts off every renewal alike.
 const lateTick = 500 * time.Millisecond
 
-// lived returns how much of a tick's time counts against the leases, and sets the gate for the next. While
+// lived returns how much of a tick's time counts against the leases. While
 // the state machine is held up by cold chunks, so are the renewals, and their holders are not to blame.
 func (m *stateMachine) lived(elapsed time.Duration) time.Duration {
 	var waited time.Duration
 	if m.start != nil {
 		waited = min(max(m.start.Waited(), 0), max(elapsed, 0))
 	}
-	if m.gate.tick(m.start, waited, elapsed); elapsed < lateTick {
+	if elapsed < lateTick {
 		return elapsed
 	}
 	return elapsed - waited

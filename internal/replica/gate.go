@@ -11,76 +11,173 @@ import (
 )
 
 const (
-	// A cheap disk reads about firstAllowance chunks in a tick, and twice the usual peak asks for no more than maxAllowance.
-	firstAllowance, maxAllowance = 64, 1024
+	// A write is parked only while the disk's backlog is under writeBacklog, and a read under readBacklog. So reads go
+	// first: a write has every disk read, and a read only one. A chunk in old files takes three times as long as is counted.
+	writeBacklog, readBacklog = 35 * time.Millisecond, 70 * time.Millisecond
+	// These bound the requests that are parked, their bytes, and the ticks for which each is.
+	maxParked, maxParkedBytes, maxParkedTicks = 2048, 16 << 20, 80
 	// maxBreadth lets a write go through about a thousand cold chunks, which a cheap disk reads in under a second.
 	maxBreadth = 2
-	// period is for how long waits are added up. A throttled disk makes all of them at once, ten times in a second.
-	period = 100 * time.Millisecond
 )
 
-// gate rations the requests that need cold chunks. Each of them holds up the state machine of every
-// cold replica, and all requests behind it. So if more came than a disk can read for, none would be
-// answered in time, not even those whose chunks are in memory.
+// gate parks the requests that need cold chunks, until those have been read in the background. Otherwise each would hold up
+// the state machine, and all requests behind it. Every replica applies a write, so the peers are told of its chunks first.
 //
-// Invariant: none is needed, since a refusal is always safe. It is open unless the last tick found the store cold.
+// Invariant: none is needed, since to refuse a request or to let it pass is always safe. It is open unless the last tick found the store cold.
 type gate struct {
 	closed atomic.Bool
 
-	mu    sync.Mutex
-	start *checkpoint.Start
-	// allowance is how many reads of a disk a tick admits, and left how many of those have not been asked for. A write
-	// has every replica read, and a read only one. So reads may overdraw it, at the cost of the next ticks' writes.
-	allowance, left int
-	// waited is for how much of the period so far, which has lasted for elapsed, the state machine has waited for the disk.
-	waited, elapsed time.Duration
+	mu     sync.Mutex
+	start  *checkpoint.Start
+	parked []parked
+	bytes  int // in those
 }
 
-// tick allows less than was admitted if the state machine has spent half of a period waiting for the disk, and
-// else a little more if more was wanted. Start is nil once the store is warm.
-func (g *gate) tick(start *checkpoint.Start, waited, elapsed time.Duration) {
-	g.closed.Store(start != nil)
+type parked struct {
+	reach       kv.Reach
+	size, ticks int
+	resume      func(Passage)
+}
+
+// Passage is what becomes of a request at a replica that is cold.
+type Passage uint8
+
+// The passages.
+const (
+	// Ready may be submitted now.
+	Ready Passage = iota
+	// DiskIsFull is refused, since more requests have come than the disk can read for.
+	DiskIsFull
+	// TooWide is refused until the replica is warm, since it would write to a wide range.
+	TooWide
+)
+
+// closedBy returns nil if the gate is open.
+func (g *gate) closedBy() *checkpoint.Start {
+	if !g.closed.Load() {
+		return nil
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.waited, g.elapsed = g.waited+waited, g.elapsed+elapsed
-	switch g.allowance = min(max(g.allowance, 0), maxAllowance); {
-	case start == nil:
-		g.allowance = firstAllowance
-	case 2*g.waited > max(g.elapsed, period):
-		g.allowance, g.elapsed = max(min(g.allowance, g.allowance-g.left), 0)*3/4, period
-	case g.left <= 0 && 2*waited <= elapsed:
-		g.allowance += 1 + g.allowance/64
-	}
-	if g.elapsed.Abs() >= period {
-		g.waited, g.elapsed = 0, 0
-	}
-	g.start, g.left = start, max(g.allowance, 1)+min(max(g.left, -4*maxAllowance), 0)
+	return g.start
 }
 
-// Admits reports whether a client's wrapped request may be submitted now. A request that is not admitted
-// should be refused as in an overload. It names a key that has not been read from disk yet, and too
-// many such have come; or it would write to a wide range. Renewals are always admitted. Any goroutine may call Admits.
+// waitsFor returns the parts that keep a request from being submitted now.
+func waitsFor(start *checkpoint.Start, reach *kv.Reach) []checkpoint.Part {
+	return slices.DeleteFunc(start.PartsOf(reach.Keys), func(part checkpoint.Part) bool {
+		return !start.Lacks(part) && (!reach.Writes || start.Foreseen(part))
+	})
+}
+
+func tooWide(start *checkpoint.Start, reach *kv.Reach) bool {
+	return reach.Writes && slices.ContainsFunc(reach.Ranges, func(bounds [2][]byte) bool { return start.Breadth(bounds[0], bounds[1]) > maxBreadth })
+}
+
+// Admits reports whether a client's wrapped request may be submitted now. If not, it should be given to Park.
+// Any goroutine may call Admits.
 func (r *Replica) Admits(wrapped []byte) bool {
-	g := &r.stateMachine.gate
-	if !g.closed.Load() || r.checkpointer.cold.relieved.Load() {
+	start := r.stateMachine.gate.closedBy()
+	if start == nil || r.checkpointer.cold.relieved.Load() {
 		return true
 	}
 	reach := kv.ReachOf(wrapped)
+	return len(waitsFor(start, &reach)) == 0 && !tooWide(start, &reach)
+}
+
+// Park calls resume once, within about two seconds, on a goroutine that it must not block. Any goroutine may call Park.
+func (r *Replica) Park(wrapped []byte, resume func(Passage)) {
+	if passage, parked := r.stateMachine.gate.park(parked{reach: kv.ReachOf(wrapped), size: len(wrapped), resume: resume}); !parked {
+		resume(passage)
+	}
+}
+
+func (g *gate) park(p parked) (_ Passage, parked bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.start == nil {
+	start := g.start
+	if start == nil {
+		return Ready, false
+	} else if tooWide(start, &p.reach) {
+		return TooWide, false
+	}
+	parts := waitsFor(start, &p.reach)
+	writes, all := start.Backlog()
+	need, full := checkpoint.ForRead, all >= readBacklog
+	if p.reach.Writes {
+		// A chunk that is here is probably at the peers too, so it is refused only if even the writes do not get through.
+		need, full = checkpoint.ForWrite, writes >= writeBacklog || all >= writeBacklog && slices.ContainsFunc(parts, start.Lacks)
+	}
+	if len(parts) == 0 {
+		return Ready, false
+	} else if full || len(g.parked) >= maxParked || g.bytes > maxParkedBytes {
+		return DiskIsFull, false
+	}
+	start.Ask(need, parts)
+	g.parked, g.bytes = append(g.parked, p), g.bytes+p.size
+	return Ready, true
+}
+
+// tick ends the waits that are over, and returns a message for the peers, or nil. Start is nil once the store is warm.
+// A write stays for a tick after the peers have been told of it.
+func (g *gate) tick(start *checkpoint.Start) (message []byte) {
+	g.mu.Lock()
+	g.start = start
+	g.closed.Store(start != nil)
+	waiting := g.parked
+	g.parked, g.bytes = nil, 0
+	g.mu.Unlock()
+
+	var foreseen []checkpoint.Part
+	waiting = slices.DeleteFunc(waiting, func(p parked) bool {
+		var parts []checkpoint.Part
+		if start != nil {
+			parts = waitsFor(start, &p.reach)
+		}
+		switch {
+		case len(parts) == 0:
+			p.resume(Ready)
+		case uint(p.ticks) >= maxParkedTicks:
+			p.resume(DiskIsFull)
+		case p.reach.Writes:
+			foreseen = append(foreseen, parts...)
+			return false
+		default:
+			start.Ask(checkpoint.ForRead, parts)
+			return false
+		}
 		return true
+	})
+	if len(foreseen) > 0 {
+		message = start.Foresee(foreseen)
 	}
-	wide := func(bounds [2][]byte) bool { return g.start.Breadth(bounds[0], bounds[1]) > maxBreadth }
-	cold := g.start.CountCold(reach.Keys)
-	floor := -g.allowance / 2
-	if reach.Writes {
-		cold, floor = cold*r.stateMachine.config.Signer().Members().Size(), 0
+
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for i := range waiting {
+		waiting[i].ticks++
+		g.bytes += waiting[i].size
 	}
-	if cold > 0 && g.left <= floor || slices.ContainsFunc(reach.Ranges, wide) {
-		return false
+	g.parked = append(waiting, g.parked...)
+	return message
+}
+
+// tickGate is the state machine's part.
+func (m *stateMachine) tickGate(post func(any)) {
+	if message := m.gate.tick(m.start); message != nil {
+		for seat := range m.config.Signer().Members().Seats().Each() {
+			if seat != m.config.Seat {
+				post(Blobs{seat, message})
+			}
+		}
 	}
-	g.left -= cold
-	g.start.NoteWarm(reach.Keys)
-	return true
+}
+
+// Foresee takes a message of [Blobs] if it names the chunks that a peer's writes will need, and reports whether it did.
+// That cannot wait for the checkpointer. Any goroutine may call Foresee.
+func (r *Replica) Foresee(message []byte) bool {
+	is := checkpoint.Foretells(message)
+	if start := r.stateMachine.gate.closedBy(); is && start != nil {
+		start.Foresee(checkpoint.Foretold(message))
+	}
+	return is
 }

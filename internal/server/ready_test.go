@@ -51,10 +51,12 @@ func TestAStarvedReplicaIsNotReady(t *testing.T) {
 	})
 }
 
-// rationed is a server whose ration for cold keys is spent.
+// rationed is a server whose disk has no time for another cold key.
 type rationed struct{ *server }
 
 func (rationed) Admits([]byte) bool { return false }
+
+func (rationed) Park(_ []byte, resume func(error)) { resume(backend.ErrCold) }
 
 func TestKnownBugAWarmingReplicaIsReadyThoughItRefusesSomeRequests(t *testing.T) {
 	whileServing(t, func(t *testing.T, s *server, view consensus.View) {

@@ -34,8 +34,10 @@ type Host interface {
 	Offer(mail protocol.Event)
 	// Wake asks the replica to call Cut soon.
 	Wake()
-	// Admits reports whether the disk can read what a request needs, while the store is cold.
+	// Admits reports whether a request needs nothing that has yet to be read from disk. Park has that read, and
+	// then calls resume, with a refusal if it could not.
 	Admits(wrapped []byte) bool
+	Park(wrapped []byte, resume func(refusal error))
 	// Backlogged returns the seats whose links are still sending earlier batches.
 	Backlogged() protocol.Seats
 	// SendForward sends a frame to another seat's OnForward, and reports whether it could.
@@ -53,8 +55,6 @@ type Backend struct {
 	seal   atomic.Pointer[encodedSeal]
 	listed atomic.Pointer[listing]
 	outage backend.Outage[consensus.View]
-	// cold counts the requests that the host has not admitted since Expire.
-	cold atomic.Uint32
 
 	// The batcher calls in with its own mutex held, so nobody may call the batcher with this one held.
 	mu sync.Mutex
@@ -108,21 +108,33 @@ func (b *Backend) Condition() batcher.Condition {
 	return c
 }
 
-// coldRetries is how many requests for cold keys are told to try again, between two calls of Expire.
-const coldRetries = 16
-
-// Submit implements [backend.Backend]. Cold keys have a ration of their own, since one limit on all would refuse the warm ones too.
+// Submit implements [backend.Backend]. A request for a cold key waits for the disk first, by itself and in no queue of the batcher's.
 func (b *Backend) Submit(request backend.Request, done func(backend.Reply, error)) {
 	if b.config.Succession > 0 {
 		done = refuseIfUnfilled(request.Wrapped, done)
 	}
 	if request.Renewal || b.host.Admits(request.Wrapped) || b.Refusal() != nil {
 		b.Batcher.Submit(request, done)
-	} else if b.Metrics.Refused.Inc(); b.cold.Add(1) > coldRetries {
-		done(backend.Reply{}, backend.ErrCold)
 	} else {
-		done(backend.Reply{}, backend.ErrWarming)
+		b.park(request, done)
 	}
+}
+
+func (b *Backend) park(request backend.Request, done func(backend.Reply, error)) {
+	began := time.Now()
+	request.Proof = slices.Clone(request.Proof)
+	b.host.Park(request.Wrapped, func(refusal error) {
+		if refusal != nil {
+			b.Metrics.Refused.Inc()
+			done(backend.Reply{}, refusal)
+			return
+		}
+		parked := time.Since(began)
+		if request.Waited += parked; !request.Arrived.IsZero() {
+			request.Arrived = request.Arrived.Add(parked)
+		}
+		b.Batcher.Submit(request, done)
+	})
 }
 
 // refuseIfUnfilled turns the answer of a reserve that awaits its restore into a refusal, which sends any client elsewhere.
@@ -201,7 +213,6 @@ func (b *Backend) complete(ticket protocol.Nonce, replies [][]byte, seal []byte,
 func (b *Backend) Expire(now time.Time) {
 	var late []protocol.Nonce
 	closed := b.Closed()
-	b.cold.Store(0)
 	b.mu.Lock()
 	b.lag.review(b.host.View(), now)
 	b.expireParts(now)

@@ -22,6 +22,7 @@ type host struct {
 	view       consensus.View
 	backlogged protocol.Seats
 	cold       bool
+	parked     []func(error)
 	posted     []any
 	forwarded  [protocol.MaxSeats][][]byte
 }
@@ -32,6 +33,8 @@ func (h *host) Offer(mail protocol.Event)  { h.Post(mail) }
 func (h *host) Backlogged() protocol.Seats { return h.backlogged }
 func (h *host) Admits([]byte) bool         { return !h.cold }
 func (h *host) Wake()                      {}
+
+func (h *host) Park(_ []byte, resume func(error)) { h.parked = append(h.parked, resume) }
 
 func (h *host) SendForward(to protocol.Seat, frame []byte) bool {
 	h.forwarded[to] = append(h.forwarded[to], frame)
@@ -414,23 +417,27 @@ func TestOnlyRenewalsPassTheRationOfColdKeys(t *testing.T) {
 	for _, renewal := range []bool{false, true} {
 		var fate error
 		b.Submit(backend.Request{Renewal: renewal}, func(_ backend.Reply, err error) { fate = err })
+		for ; len(h.parked) > 0; h.parked = h.parked[1:] {
+			h.parked[0](backend.ErrCold)
+		}
 		if errors.Is(fate, backend.ErrRefused) == renewal {
 			t.Errorf("renewal is %v, and it ends with %v", renewal, fate)
 		}
 	}
 }
 
-func TestOnlyAFewColdRequestsAreToldToTryAgain(t *testing.T) {
+func TestColdRequestIsSubmittedOnlyWhenItsKeysHaveBeenRead(t *testing.T) {
 	b, h := newBackend(5)
 	h.cold = true
+	var fates []error
 	for range 2 {
-		for i := range 2 * coldRetries {
-			var fate error
-			b.Submit(backend.Request{}, func(_ backend.Reply, err error) { fate = err })
-			if !errors.Is(fate, backend.ErrRefused) || errors.Is(fate, backend.ErrCold) != (i >= coldRetries) {
-				t.Fatalf("request %d ends with %v", i, fate)
-			}
-		}
-		b.Expire(time.Now())
+		b.Submit(backend.Request{}, func(_ backend.Reply, err error) { fates = append(fates, err) })
+	}
+	h.parked[0](nil)
+	if b.Close(); len(fates) != 1 || errors.Is(fates[0], backend.ErrCold) {
+		t.Fatalf("the batcher ends %v", fates)
+	}
+	if h.parked[1](backend.ErrCold); len(fates) != 2 || !errors.Is(fates[1], backend.ErrCold) {
+		t.Errorf("the requests end with %v", fates)
 	}
 }

@@ -54,6 +54,8 @@ func (s *Store) Receive(from int, data []byte) {
 const (
 	requestKind  = 1
 	responseKind = 2
+	// foreseenKind is followed by slots, and is for a [Start].
+	foreseenKind = 3
 
 	hashSize         = len(checksum.Hash{})
 	wantSize         = hashSize + 4

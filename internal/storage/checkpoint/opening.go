@@ -27,6 +27,7 @@ func BeginOpen(dir disk.Dir, options Options, start *Start) *Opening {
 	if opening == nil {
 		return nil
 	}
+	start.warmer.opening = true
 	return &Opening{dir: dir, options: options, start: start, blobs: opening}
 }
 
@@ -55,6 +56,7 @@ func (o *Opening) Step() (opened *Store, err error) {
 	}
 	s.endRounds()
 	s.continueMap(o.start)
+	o.start.warmer.opening = false
 	if o.resumed() {
 		s.blobs.JustRead(^blobs.Pins(0)) // by the sweep. A second pass in a hurry would hold up the savepoints for minutes.
 	}
@@ -73,7 +75,7 @@ func (o *Opening) roots() []checksum.Hash {
 
 // Close gives up.
 func (o *Opening) Close() {
-	if o.store != nil {
+	if o.start.warmer.opening = false; o.store != nil {
 		o.store.Close()
 	} else {
 		o.blobs.Close()

@@ -221,7 +221,7 @@ func TestASweepFindsEveryChain(t *testing.T) {
 	g.savepoints(2, 40) // since the cleaner may just have been round
 	g.patched()
 	set, leaves := g.stores[0].blobs, g.leaves()
-	sweep, found := blobs.OpenReader(g.dirs[0], testKey, set.Extents()).Sweep(), 0
+	sweep, found := blobs.OpenReader(g.dirs[0], testKey, set.Extents()).Sweep(len(leaves)), 0
 	for i, hash := range leaves {
 		sweep.Add(set.Place(hash), uint32(i))
 	}
@@ -229,7 +229,7 @@ func TestASweepFindsEveryChain(t *testing.T) {
 		if testKey.Of(chunk) == leaves[i] {
 			found++
 		}
-	}) {
+	}).Reads > 0 {
 	}
 	if found != len(leaves) {
 		t.Errorf("it found %d of %d chunks", found, len(leaves))

@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
@@ -13,8 +14,8 @@ import (
 
 // Start is the last savepoint on a disk, from which a merkle store can serve before it has been read.
 //
-// Two goroutines use it. The store's owner calls Resume and Feed, and through the store reads
-// whatever is needed at once. The owner of the checkpoints calls Step, which reads all the rest.
+// The store's owner calls Resume and Feed, and through the store reads whatever is needed at once. Anybody may
+// Ask for chunks that will be needed soon. The owner of the checkpoints calls Step, which reads those, and all the rest.
 //
 // Invariant: none is needed. The store proves all that it is given, and if it is given nothing for
 // long it asks for the rest itself. Then it is either warm or has failed.
@@ -25,8 +26,13 @@ type Start struct {
 	key    checksum.Key
 	slice  int
 	clock  func() time.Duration
-	warm   warmKeys
-	had    sharedBits // the slots that the store has
+	ranges keyRanges
+	// had is the slots that the store has or is about to be given, and those that were asked for in vain.
+	had sharedBits
+	// rewound is set if the store inherits nearly all its chunks.
+	rewound bool
+	// confused is set once a reader has found its memory damaged.
+	confused atomic.Bool
 
 	// These are the store's owner's.
 	byHash   func(checksum.Hash) []byte
@@ -34,14 +40,21 @@ type Start struct {
 	fed      uint32 // the pages and ranges that the store has been given
 	unfed    int    // ticks since it was given anything
 	spare    []byte // for the next queued
+	descent  *blobs.Descent
 
-	warmer warmer
+	// These are the checkpoints' owner's.
+	warmer  warmer
+	readers *readers
+
+	sweeper sweeper
+	// fetching is for the chunks that have been asked for.
+	fetching *blobs.Descent
 
 	mu     sync.Mutex
 	shared shared
 }
 
-// shared is what both goroutines use.
+// shared is what several goroutines use.
 type shared struct {
 	pages []*slotmap.Page
 	// mapRead counts the pages and the ranges that Step has read, and chunks waits for Feed.
@@ -49,12 +62,18 @@ type shared struct {
 	chunks  []slotChunk
 	queued  []byte // their bytes
 	misses  uint64
-	read    int64 // for those, since the last tick
 	waited  time.Duration
 	waiting bool
+	// fetched has been asked for, and waits for TakeFetched.
+	fetched []slotChunk
+	asked   asked
+	missed  []uint32 // slots whose chunks were not at their places
+	// reads and bytes are the paces of the disk, and duty what they are kept for.
+	reads, bytes pace
+	duty         Duty
 	// inheriting is set while the store may yet find chunks in an old store's memory.
 	inheriting bool
-	// swept is set when Step has nothing more to read, and finished when the store needs nothing more.
+	// swept is set when the sweep has nothing more to read, and finished when the store needs nothing more.
 	swept, finished bool
 }
 
@@ -78,9 +97,13 @@ func FindStart(dir disk.Dir, options Options) *Start {
 		return nil
 	}
 	t := &Start{Summary: m.Summary, slots: m, reader: reader, key: options.Key, slice: options.slice(), clock: options.clock()}
-	t.warm, t.had = newWarmKeys(m.Size), make(sharedBits, len(m.Outline.Taken))
-	t.shared.pages, t.warmer.sweep = make([]*slotmap.Page, len(m.Outline.Pages)), reader.Sweep()
-	t.warmer.sweep.Skip = t.had.has
+	t.ranges.read, t.had = make([]*keyRange, len(m.Outline.Firsts)), t.newSlotSet()
+	t.shared.pages, t.shared.asked = make([]*slotmap.Page, len(m.Outline.Pages)), asked{queued: t.newSlotSet(), foreseen: t.newSlotSet()}
+	t.descent, t.fetching, t.sweeper.Sweep = reader.Descent(), reader.Descent(), reader.Sweep(len(m.Outline.Pages)*merkle.PageSlots)
+	t.sweeper.Skip = t.had.has
+	if options.Workers > 0 {
+		t.readers = newReaders()
+	}
 	return t
 }
 
@@ -101,7 +124,7 @@ func (s *Store) Rewind(dir disk.Dir, options Options) *Start {
 		return nil
 	}
 	// Its chunks still have their pins, and so few will be read that no key need count as cold.
-	t.warmer.pinned, t.warm, t.shared.inheriting = uint32(len(t.slots.Outline.Pages)), nil, true
+	t.warmer.pinned, t.rewound, t.shared.inheriting = uint32(len(t.slots.Outline.Pages)), true, true
 	s.Attend(t)
 	return t
 }
@@ -133,15 +156,25 @@ func (t *Start) Feed(store *merkle.Store) {
 	t.share(func(h *shared) { now, h.chunks, h.queued = *h, nil, t.spare[:0] })
 	t.unfed, t.spare = min(max(t.unfed, 0), feedPatience)+1, now.queued
 	t.feedMap(store, now.mapRead)
+	t.TakeFetched(store)
 	for _, c := range now.chunks {
 		store.Offer(c.slot, c.chunk)
 		t.unfed = 0
 	}
-	if now.swept || t.unfed > feedPatience {
+	if now.swept && len(now.missed) == 0 || t.unfed > feedPatience {
 		store.Warm(readsAtOnce)
 	}
 	if !store.IsCold() || store.Err() != nil {
 		t.Finish()
+	}
+}
+
+// TakeFetched gives the store the chunks that have been asked for and read. Call it before whatever may need them.
+func (t *Start) TakeFetched(store *merkle.Store) {
+	var fetched []slotChunk
+	t.share(func(h *shared) { fetched, h.fetched = h.fetched, nil })
+	for _, c := range fetched {
+		store.Offer(c.slot, c.chunk)
 	}
 }
 
@@ -170,8 +203,9 @@ func (t *Start) Finished() (finished bool) {
 	return finished
 }
 
-// Close closes the files.
+// Close ends the reading, and closes the files.
 func (t *Start) Close() {
+	t.readers.stop()
 	t.slots.Close()
 	t.reader.Close()
 }
@@ -191,6 +225,29 @@ func (t *Start) locate(slot uint32) (checksum.Hash, blobs.Place) {
 		return page.Hashes[slot%merkle.PageSlots], page.Places[slot%merkle.PageSlots]
 	}
 	return checksum.Hash{}, 0
+}
+
+func (t *Start) expectPage(number uint32) {
+	var known bool
+	if t.share(func(h *shared) { known = h.pages[number] != nil }); !known {
+		t.slots.ExpectPage(number)
+		t.spend(blobs.Cost{Reads: 1, Bytes: mapPartSize})
+	}
+}
+
+// read reads some chunks abreast. Found gets each unchecked, or nil, and may not keep it.
+func (t *Start) read(descent *blobs.Descent, slots []uint32, found func(slot uint32, chunk []byte)) {
+	for _, slot := range slots {
+		_, at := t.locate(slot)
+		descent.Add(at, slot)
+	}
+	t.spend(descent.Read(found))
+}
+
+// intact reports whether a chunk is the one that the savepoint has in a slot.
+func (t *Start) intact(slot uint32, chunk []byte) bool {
+	hash, _ := t.locate(slot)
+	return t.key.Of(chunk) == hash && merkle.WellFormed(chunk)
 }
 
 // pager is a Start as a [merkle.Pager].
@@ -215,22 +272,21 @@ func (p pager) Page(number uint32) *merkle.Page {
 
 func (p pager) Links(number uint32) ([]byte, bool) {
 	defer p.endWait(p.beginWait())
+	if r := p.keyRange(number); r.checksum == checksum.OfBytes(r.links) {
+		return r.links, true
+	}
 	return p.slots.Links(number)
 }
 
-func (p pager) ExpectLinks(number uint32) { p.slots.ExpectLinks(number) }
-func (p pager) ExpectPage(number uint32)  { p.slots.ExpectPage(number) }
+func (p pager) ExpectLinks(number uint32) { p.expectLinks(number) }
+func (p pager) ExpectPage(number uint32)  { p.expectPage(number) }
 func (p pager) Warmed(slot uint32)        { p.had.set(slot) }
 
 func (p pager) Chunks(slots []uint32, found func(slot uint32, chunk []byte)) {
 	defer p.endWait(p.beginWait())
-	places := make([]blobs.Place, len(slots))
-	for i, slot := range slots {
-		_, places[i] = p.locate(slot)
-	}
-	p.reader.ReadAll(places, func(i uint32, chunk []byte) {
-		if p.noteMiss(chunk); merkle.WellFormed(chunk) {
-			found(slots[i], chunk)
+	p.read(p.descent, slots, func(slot uint32, chunk []byte) {
+		if p.noteMiss(); merkle.WellFormed(chunk) {
+			found(slot, chunk)
 		}
 	})
 }
@@ -242,13 +298,13 @@ func (p pager) Chunk(slot uint32, hash checksum.Hash) []byte {
 	if chunk == nil {
 		chunk = p.byHash(hash)
 	}
-	p.noteMiss(chunk)
+	p.spend(blobs.Cost{Reads: 1, Bytes: len(chunk)})
+	p.noteMiss()
 	return chunk
 }
 
-func (p pager) noteMiss(chunk []byte) {
-	p.share(func(h *shared) { h.misses, h.read = h.misses+1, h.read+int64(len(chunk))+disk.Block })
-	p.warm.addChunk(chunk)
+func (p pager) noteMiss() {
+	p.share(func(h *shared) { h.misses++ })
 	p.progress()
 }
 

@@ -138,7 +138,7 @@ func TestSweepWarmsAStoreThatAsksForNothing(t *testing.T) {
 	v.savepoint()
 	start, state := v.resume(v.dirs[0])
 	for ticks := 0; !start.Finished(); ticks++ {
-		for start.Tick(false, ToSomeRequests); start.Step(); {
+		for start.Tick(false, Serving); start.Step(); {
 		}
 		if start.Feed(state); state.Misses() > 0 || ticks > 50 {
 			t.Fatalf("%d misses in %d ticks: %v", state.Misses(), ticks, state.Err())
@@ -190,7 +190,7 @@ func TestBlackoutsWhileWarming(t *testing.T) {
 		if start.Root != root {
 			t.Fatalf("round %d starts from an old state", round)
 		}
-		for v.stores[0].Keep(v.kept); !start.mapIsRead(); {
+		for v.stores[0].Keep(v.kept); !start.pagesAreAtHand(); {
 			start.Step()
 		}
 		seed := v.Uint64()
@@ -295,65 +295,20 @@ func TestMapOutlastsABurstThatTheDiskCannotFollow(t *testing.T) {
 	v.resumesAt(v.state.Root())
 }
 
-func TestBackgroundTakesTheShareOfTheDiskThatItIsLeft(t *testing.T) {
+func TestOpeningTakesTheShareOfTheDiskThatItIsLeft(t *testing.T) {
 	v := newSaver(t, 9)
-	for _, deference := range []Deference{ToNobody, ToSomeRequests, ToAllRequests} {
+	for duty, share := range map[Duty]time.Duration{NoDuty: 0, Opens: 0, Replaying: replayShare} {
 		start, _ := v.resume(v.dirs[0])
 		var now, taken time.Duration
 		start.clock = func() time.Duration { return now }
 		pager{start}.beginWait()
 		for now < time.Minute {
-			if start.Tick(false, deference); !start.InSpareTime(func() { now, taken = now+time.Millisecond, taken+time.Millisecond }) {
+			if start.Tick(false, duty); !start.InSpareTime(func() { now, taken = now+time.Millisecond, taken+time.Millisecond }) {
 				now += time.Millisecond
 			}
 		}
-		if (taken - now/time.Duration(1+deference)).Abs() > stint {
-			t.Errorf("with a deference of %d it takes %v of a minute", deference, taken)
-		}
-	}
-}
-
-// A throttled disk makes a few steps at once in each period, and then stops everybody until the next.
-func TestBackgroundUsesAThrottledDiskFullyAndStopsItOnlyBriefly(t *testing.T) {
-	const period, budget = 100 * time.Millisecond, 16
-	v := newSaver(t, 9)
-	start, _ := v.resume(v.dirs[0])
-	var now, longest time.Duration
-	start.clock = func() time.Duration { return now }
-	steps, spent := 0, map[time.Duration]int{}
-	step := func() {
-		if spent[now/period] == budget {
-			stop := period - now%period
-			if now += stop; now > 5*time.Second {
-				longest = max(longest, stop)
-			}
-		}
-		steps, spent[now/period], now = steps+1, spent[now/period]+1, now+100*time.Microsecond
-	}
-	for (pager{start}).beginWait(); now < time.Minute; now = now.Truncate(period/4) + period/4 {
-		for start.Tick(false, ToSomeRequests); now < time.Minute && start.InSpareTime(step); {
-		}
-	}
-	if most := int(time.Minute / period * budget); steps < most*9/10 || longest > period*3/4 {
-		t.Errorf("it makes %d steps of %d, and stops the disk for up to %v", steps, most, longest)
-	}
-}
-
-func TestBackgroundLeavesRequestsTheirBytesOfACheapDisk(t *testing.T) {
-	const step, bytes = time.Millisecond, 128 << 10
-	v := newSaver(t, 9)
-	for asked, want := range map[int64]int64{0: cheapRate, 16 << 20: cheapRate - 16<<20, 64 << 20: bytes * int64(time.Second/step) / (1 + maxStretch*int64(ToSomeRequests))} {
-		start, _ := v.resume(v.dirs[0])
-		var now time.Duration
-		var swept int64
-		start.clock = func() time.Duration { return now }
-		for (pager{start}).beginWait(); now < time.Minute; now += time.Millisecond {
-			start.shared.read = asked / 1000
-			start.Tick(false, ToSomeRequests)
-			start.InSpareTime(func() { now, swept, start.warmer.read = now+step, swept+bytes, start.warmer.read+bytes+asked/1000 })
-		}
-		if got := swept / 60; got < want*9/10 || got > want*11/10 {
-			t.Errorf("beside %d bytes a second it reads %d, and not %d", asked, got, want)
+		if (taken - now/(1+share)).Abs() > stint {
+			t.Errorf("with duty %d it takes %v of a minute", duty, taken)
 		}
 	}
 }
@@ -395,9 +350,9 @@ func TestOneLongStepGivesAReplayTheDiskForLong(t *testing.T) {
 	steps := 0
 	for tick := 0; now < 5*time.Second; tick, now = tick+1, now+25*time.Millisecond {
 		if tick%4 == 0 {
-			pager{start}.noteMiss(nil)
+			pager{start}.noteMiss()
 		}
-		start.Tick(false, ToAllRequests)
+		start.Tick(false, Replaying)
 		start.InSpareTime(func() { now, steps = now+400*time.Millisecond, steps+1 })
 	}
 	if steps != 1 {

@@ -11,7 +11,7 @@
 //
 // A [Store] has one owner, and no clock. The owner calls Tick every 25 ms, calls
 // Step after any other call and for as long as Step reports more work, and sends what Messages
-// returns. Only Open and Load start goroutines, and only if there are Workers.
+// returns. Only Open, Load and a Start start goroutines, and only if there are Workers.
 package checkpoint
 
 import (
@@ -44,7 +44,7 @@ type Options struct {
 	// SliceSize is the unit of work: about how many bytes are written between syncs, and
 	// scrubbed in a tick. Files and messages are sized in proportion. Default 1 MiB.
 	SliceSize int
-	// Workers is how many more goroutines may search damaged files at Open, and read for Load.
+	// Workers is how many more goroutines may search damaged files at Open, and read for Load. With any, a [Start] reads in two of its own.
 	Workers uint8
 	// PreloadCache, if set, is the options of a merkle store that is yet to be loaded. What is
 	// fetched then goes into memory as well.

@@ -1,7 +1,6 @@
 package checkpoint
 
 import (
-	"runtime"
 	"slices"
 	"time"
 
@@ -12,153 +11,89 @@ import (
 )
 
 const (
-	// maxQueued is how many slices of chunks may wait for the store.
-	maxQueued = 16
-	// While the store itself reads, the background rests for a [Deference] times as long as it works. It goes by the
-	// mean of about so many steps. A throttled disk is quick until its budget is spent, and then stops everybody:
-	// a long rest after that wastes the budget, and none before it spends the next all at once.
-	meanSteps = 32
-	// While requests wait, and all that is read comes to more than cheapRate bytes a second, it rests up to maxStretch times as
-	// long. A cheap disk is then seldom stopped. See journal/storage/warming-leaves-requests-their-share-of-the-disk.md.
-	cheapRate, maxStretch = 38 << 20, 3
-	// A rest lasts until a tick, so the background may be ahead or behind by a stint. It never owes rest for more than longestStep.
-	stint, longestStep = 12 * time.Millisecond, 500 * time.Millisecond
+	// During a replay the opening rests for replayShare times as long as its last step took, which may have searched a whole file.
+	// A rest lasts until a tick, so it may be ahead or behind by a stint. It never owes rest for more than longestStep.
+	replayShare, stint, longestStep = 16, 12 * time.Millisecond, 500 * time.Millisecond
 	// calmTicks without a read show that the store has stopped reading, and is not just short of the processor.
 	calmTicks = 8
-	// maxMissed bounds the chunks that are looked for by hash. The store asks for any others itself.
-	maxMissed = 4096
 )
 
-// warmer reads the whole of a savepoint in the background: first the map, and then the chunks.
+// warmer is the part of a [Start] that belongs to the owner of the checkpoints.
 type warmer struct {
-	sweep    *blobs.Sweep
-	mapRead  uint32
-	sweptAll bool
-	missed   []uint32     // slots whose chunks were not at their places
-	pinned   uint32       // pages whose chunks have their base's pin again
-	moves    []blobs.Move // that those pages lack
-	misses   uint64       // the store's, at the last tick
-	// step is how long one takes on average, and rested when the rest that is owed will be over.
-	step, rested time.Duration
-	// read is the bytes that anybody has read since the last step, and due how long a cheap disk takes over those on average.
-	read      int64
-	due       time.Duration
-	wary      uint8 // counts down the calmTicks
-	deference Deference
+	pinned uint32       // pages whose chunks have their base's pin again
+	moves  []blobs.Move // that those pages lack
+	misses uint64       // at the last tick
+	wary   uint8        // counts down the calmTicks
+	// opening is set while an [Opening] goes on, and turn counts the steps.
+	opening bool
+	turn    uint8
+	// rested is when the rest that the opening owes will be over.
+	rested time.Duration
 }
 
-// Deference is how much of the disk's time the background leaves to others, as a multiple of its own.
-type Deference uint32
+// Duty is what the disk is needed for, besides the sweep.
+type Duty uint32
 
-// Who waits for the store's own reads.
+// The duties.
 const (
-	ToNobody       Deference = 0
-	ToSomeRequests Deference = 2
-	// ToAllRequests is for the replay before a replica serves.
-	ToAllRequests Deference = 16
+	// NoDuty lets the sweep go as fast as it can.
+	NoDuty Duty = iota
+	// Replaying is the store's own reads, for which all requests wait.
+	Replaying
+	// Opens is an [Opening] beside requests. Nothing is saved before it ends.
+	Opens
+	// Serving is the chunks that requests ask for.
+	Serving
 )
 
-// Tick marks the passing of 25 ms. Busy says that somebody other than the store waits for the disk.
-func (t *Start) Tick(busy bool, deference Deference) {
+// Tick marks the passing of 25 ms. A duty to the store or to requests holds only while they do read. Busy says
+// that somebody else waits for the disk.
+func (t *Start) Tick(busy bool, duty Duty) {
 	w := &t.warmer
 	t.share(func(h *shared) {
-		busy, w.misses = busy || h.misses != w.misses || h.waiting, h.misses
-		w.read, h.read = w.read+h.read, 0
+		if w.wary = min(max(w.wary, 1), calmTicks) - 1; busy || h.misses != w.misses || h.waiting {
+			w.wary = calmTicks
+		}
+		if w.misses, h.duty = h.misses, duty; w.wary == 0 && duty != Opens {
+			h.duty = NoDuty
+		}
 	})
-	if w.wary = min(max(w.wary, 1), calmTicks) - 1; busy {
-		w.wary = calmTicks
-	}
-	if w.deference = ToNobody; w.wary > 0 {
-		w.deference = min(deference, ToAllRequests)
-	}
 }
 
-// InSpareTime does a step of work that nobody waits for, if the disk has time for it, and reports whether it did.
+// InSpareTime does a step of the opening unless a replay needs the disk, and reports whether it did.
 func (t *Start) InSpareTime(step func()) bool {
+	var share time.Duration
+	t.share(func(h *shared) {
+		if h.duty == Replaying {
+			share = replayShare
+		}
+	})
 	w, began := &t.warmer, t.clock()
-	if w.rested = min(max(w.rested, began-stint), began+time.Duration(w.deference)*longestStep); w.rested > began+stint {
+	if w.rested = min(max(w.rested, began-stint), began+share*longestStep); w.rested > began+stint {
 		return false
 	}
 	step()
-	took := t.clock() - began
-	if w.step == 0 || w.deference == ToAllRequests { // one step may read a whole file
-		w.step = took
-	}
-	w.step = min(max(w.step+(took-w.step)/meanSteps, 0), longestStep)
-	due := time.Duration(min(max(w.read, 0), cheapRate)) * time.Second / cheapRate
-	w.due, w.read = min(max(w.due+(due-w.due)/meanSteps, 0), longestStep), 0
-	rest := time.Duration(w.deference) * w.step
-	if w.deference == ToSomeRequests {
-		rest = min(max(w.due-w.step, rest), maxStretch*rest)
-	}
-	w.rested += took + rest
+	w.rested += (1 + share) * (t.clock() - began)
 	return true
 }
 
-// Step reads about a quarter slice for the store, and reports whether there is more to do at once.
+// Step reads some chunks that have been asked for, and about a quarter slice of the others, and reports whether
+// there is more to do at once. If there are Workers, it leaves all that to two goroutines.
 func (t *Start) Step() (more bool) {
-	defer t.giveUpIfConfused()
-	w, full := &t.warmer, false
-	t.share(func(h *shared) {
-		full, h.mapRead, h.swept = len(h.queued) >= maxQueued*t.slice, w.mapRead, w.sweptAll && len(w.missed) == 0
-		full = full || h.inheriting && t.mapIsRead()
-	})
-	return !full && !w.sweptAll && t.InSpareTime(func() {
-		if !t.mapIsRead() {
-			t.readMap()
-		} else {
-			w.sweptAll, w.read = !w.sweep.Step(t.slice/4, t.deliver), w.read+int64(t.slice/4)
-		}
-	})
+	if t.readers.begin(t) {
+		return false
+	}
+	more = t.fetch()
+	if t.warmer.turn++; t.warmer.opening && t.warmer.turn%8 != 0 { // as with the openingRest
+		return more
+	}
+	return t.sweep() || more
 }
 
-// giveUpIfConfused leaves the rest to the store, after a failed bounds check.
-func (t *Start) giveUpIfConfused() {
-	switch cause := recover().(type) {
-	case nil:
-	case runtime.Error:
-		t.warmer.sweptAll, t.warmer.missed = true, nil
-	default:
-		panic(cause)
-	}
-}
-
-func (t *Start) mapParts() int { return max(len(t.slots.Outline.Pages), len(t.slots.Outline.Firsts)) }
-
-func (t *Start) mapIsRead() bool { return uint(t.warmer.mapRead) >= uint(t.mapParts()) }
-
-func (t *Start) readMap() {
-	w, outline := &t.warmer, &t.slots.Outline
-	const pageAndRange = 10 << 10
-	for n := min(t.slice/4/pageAndRange, pagesAtOnce); n >= 0 && !t.mapIsRead(); n, w.mapRead = n-1, w.mapRead+1 {
-		if uint(w.mapRead) < uint(len(outline.Firsts)) {
-			t.slots.Links(w.mapRead) // into the page cache
-		}
-		if uint(w.mapRead) >= uint(len(outline.Pages)) {
-			continue
-		}
-		page := t.page(w.mapRead)
-		for i := 0; page != nil && i < merkle.PageSlots; i++ {
-			if slot := w.mapRead*merkle.PageSlots + uint32(i); page.Hashes[i] != (checksum.Hash{}) && !w.sweep.Add(page.Places[i], slot) {
-				w.miss(slot)
-			}
-		}
-	}
-}
-
-func (t *Start) deliver(slot uint32, chunk []byte) {
-	if hash, _ := t.locate(slot); t.key.Of(chunk) == hash && merkle.WellFormed(chunk) {
-		t.share(func(h *shared) { h.enqueue(slot, chunk) })
-		t.warm.addChunk(chunk)
-	} else {
-		t.warmer.miss(slot)
-	}
-}
-
-func (w *warmer) miss(slot uint32) {
-	if len(w.missed) < maxMissed {
-		w.missed = append(w.missed, slot)
-	}
+// pagesAreAtHand reports whether the sweep has read the map, or never will.
+func (t *Start) pagesAreAtHand() (are bool) {
+	t.share(func(h *shared) { are = uint(h.mapRead) >= uint(t.mapParts()) || h.swept || h.finished })
+	return are
 }
 
 // Attend has the store help a Start until that is finished, and leave the disk to it. Nil ends that.
@@ -171,7 +106,7 @@ func (s *Store) NeedsStart() bool {
 
 // pinStart gives the chunks of a few pages the pins that they had before the start, and reports whether there were any.
 func (s *Store) pinStart() (more bool) {
-	for n := 0; n < pagesAtOnce && s.NeedsStart() && (s.start.mapIsRead() || s.start.warmer.sweptAll || s.start.Finished()); n++ {
+	for n := 0; n < pagesAtOnce && s.NeedsStart() && s.start.pagesAreAtHand(); n++ {
 		w, pins := &s.start.warmer, s.coveringPins()
 		if page := s.start.page(w.pinned); page != nil {
 			s.blobs.Prefetch(merkle.PageSlots, func(i int) checksum.Hash { return page.Hashes[i] })
@@ -202,16 +137,16 @@ func (s *Store) recordMoves(moves []blobs.Move) {
 // known to be lost, so that it is fetched, and a later look finds it.
 func (s *Store) findMissed() {
 	t := s.start
-	if t == nil || len(t.warmer.missed) == 0 {
+	if t == nil {
 		return
 	}
-	n := min(len(t.warmer.missed), readsAtOnce)
-	slots := slices.Clone(t.warmer.missed[:n])
-	t.warmer.missed = t.warmer.missed[n:]
+	var slots []uint32
+	t.share(func(h *shared) { slots = slices.Clone(h.missed[:min(len(h.missed), readsAtOnce)]) })
 	for _, slot := range slots {
 		hash, _ := t.locate(slot)
 		t.deliver(slot, s.Blob(hash))
 	}
+	t.share(func(h *shared) { h.missed = h.missed[min(len(slots), len(h.missed)):] })
 }
 
 // Blob returns a copy of a blob, or nil if it is not here.

@@ -67,11 +67,17 @@ func changeTime(file *os.File) int64 {
 
 // resident reports whether most of a range is in the page cache.
 func resident(file *os.File, offset, length int64) bool {
-	var stat unix.Cachestat_t
-	if unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{Off: uint64(offset), Len: uint64(length)}, &stat, 0) == nil {
-		return 2*int64(stat.Cache)*int64(os.Getpagesize()) > length
+	if cached, known := cachedBytes(file, offset, length); known {
+		return 2*cached > length
 	}
 	// Before Linux 6.5 there is only a read that does not wait.
 	n, _ := unix.Preadv2(int(file.Fd()), [][]byte{{0}}, offset, unix.RWF_NOWAIT)
 	return n == 1
+}
+
+// cachedBytes returns the size of the pages of a range that are in the page cache.
+func cachedBytes(file *os.File, offset, length int64) (cached int64, known bool) {
+	var stat unix.Cachestat_t
+	err := unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{Off: uint64(offset), Len: uint64(length)}, &stat, 0)
+	return int64(stat.Cache) * int64(os.Getpagesize()), err == nil
 }

@@ -30,3 +30,7 @@ func changeTime(file *os.File) int64 {
 }
 
 func resident(*os.File, int64, int64) bool { return false }
+
+func surelyAbsent(*os.File, int64, int64) bool { return false }
+
+func readAbreast([]deviceRead) (misaligned bool) { return false }

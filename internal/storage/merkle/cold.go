@@ -310,6 +310,21 @@ func (s *Store) readAhead(from, to []byte, scanned int) {
 	}
 }
 
+// ColdSlots returns the slots of those among the first so many chunks of [from, to) that have not been read.
+func (s *Store) ColdSlots(from, to []byte, chunks int) (slots []uint32) {
+	if s.err != nil || s.cold == nil {
+		return nil
+	}
+	defer s.catch()
+	for key := from; len(key) > 0 && below(key, to) && chunks > 0; _, _, key = s.index.around(key) {
+		if slot := s.slotOf(key); s.blocks[slot].size == 0 {
+			slots = append(slots, slot)
+		}
+		chunks--
+	}
+	return slots
+}
+
 // coldPages is the pages that were cold when a snapshot was taken. They are as the pager has them.
 type coldPages struct {
 	pager Pager

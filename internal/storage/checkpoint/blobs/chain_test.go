@@ -271,7 +271,7 @@ func FuzzPack(f *testing.F) {
 		dir.Replace(segmentName(2), appendFrame(&testKey, nil, entry{hash: testKey.Of(pack), shape: shapeOf(packHeight, len(pack))}, pack))
 		p := v.open(dir)
 		reader := OpenReader(dir, testKey, p.Extents())
-		sweep := reader.Sweep()
+		sweep := reader.Sweep(1)
 		for _, q := range slices.Clone(p.segment(2).patches) {
 			check := func(chunk []byte) {
 				if chunk != nil && testKey.Of(chunk) != q.hash {
@@ -284,7 +284,7 @@ func FuzzPack(f *testing.F) {
 			p.Plan([]checksum.Hash{q.hash}).Read(func(_, _ int, chunk []byte) { check(chunk) })
 			p.Read([]checksum.Hash{q.hash}, func(_ int, chunk []byte) { check(chunk) })
 		}
-		for sweep.Step(testSlice, func(uint32, []byte) {}) {
+		for sweep.Step(testSlice, func(uint32, []byte) {}).Reads > 0 {
 		}
 		p.unpack(pack)
 	})

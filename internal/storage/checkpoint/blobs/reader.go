@@ -12,9 +12,10 @@ import (
 // Reader reads chunks by their places. It needs no [Set], reads no table and writes nothing. It is
 // safe for concurrent use.
 type Reader struct {
-	key   checksum.Key
-	salt  uint64
-	files []readerFile // in order of number
+	key    checksum.Key
+	salt   uint64
+	files  []readerFile // in order of number
+	passed passed
 }
 
 type readerFile struct {
@@ -54,7 +55,9 @@ func (r *Reader) fileOf(at Place) (int, bool) {
 
 // Read returns the chunk at a place, or nil unless it has this hash.
 func (r *Reader) Read(at Place, hash checksum.Hash) (checked []byte) {
-	r.ReadAll([]Place{at}, func(_ uint32, chunk []byte) {
+	d := r.Descent()
+	d.level = []swept{{at: at}}
+	d.Read(func(_ uint32, chunk []byte) {
 		if r.key.Of(chunk) == hash && merkle.WellFormed(chunk) {
 			checked = chunk
 		}
@@ -62,45 +65,103 @@ func (r *Reader) Read(at Place, hash checksum.Hash) (checked []byte) {
 	return checked
 }
 
-// ReadAll reads the chunks at some places. It goes down all their chains abreast, so it waits for the device only
-// as often as for the longest. Found gets each place's index, with its chunk unchecked or nil, which is good until the next call.
-func (r *Reader) ReadAll(places []Place, found func(i uint32, chunk []byte)) {
-	var m maker
-	var data []byte
-	level := make([]swept, len(places))
-	for i, at := range places {
-		level[i] = swept{at: at, id: uint32(i)}
-	}
-	for len(level) > 0 {
-		sortByPlace(level)
-		r.expect(level)
-		var lower []swept
-		for _, c := range level {
-			file, known := r.fileOf(c.at)
-			if !known {
-				found(c.id, nil)
-				continue
-			}
-			data = slices.Grow(data[:0], c.at.span())
-			n, _ := r.files[file].ReadAt(data[:c.at.span()], c.at.offset())
-			if below, more := r.descend(file, c, data[:n], &m, found); more {
-				lower = append(lower, below)
-			}
-		}
-		level = lower
-	}
+// Cost is what some reads have asked of the device.
+type Cost struct{ Reads, Bytes int }
+
+// Descent reads a few chunks soon, for one goroutine. It goes down all their chains abreast, so it waits for the device
+// only as often as for the longest.
+type Descent struct {
+	lens
+	level []swept
 }
 
-// expect asks the device for pieces that are in order, and for neighbors in one read. Unasked, the kernel would read more than is needed.
-func (r *Reader) expect(pieces []swept) {
+// Descent returns a descent to no chunks.
+func (r *Reader) Descent() *Descent { return &Descent{lens: lens{reader: r}} }
+
+// Add names a chunk. Its patches that the [Sweep] has passed, under the same id, are not read again.
+func (d *Descent) Add(at Place, id uint32) {
+	c := swept{at, id, d.reader.passed.get(id)}
+	if c.above != nil {
+		c.at = c.above.below
+	}
+	d.level = append(d.level, c)
+}
+
+// Read reads what has been added. Found gets each chunk unchecked, or nil, and may not keep it.
+func (d *Descent) Read(found func(id uint32, chunk []byte)) (cost Cost) {
 	const most = 16 * disk.Block
+	for len(d.level) > 0 {
+		level := d.level
+		d.level = nil
+		sortByPlace(level)
+		spent := d.read(level, disk.Block, most, found, func(c swept) { d.level = append(d.level, c) })
+		cost = Cost{cost.Reads + spent.Reads, cost.Bytes + spent.Bytes}
+	}
+	return cost
+}
+
+// swept is a chunk that is being read: its next piece, and the patches above that.
+type swept struct {
+	at    Place
+	id    uint32
+	above *layer
+}
+
+// layer is a patch that waits for the piece below it. It does not change.
+type layer struct {
+	patch []byte
+	below Place
+	above *layer
+	depth int
+}
+
+func sortByPlace(pieces []swept) {
+	slices.SortFunc(pieces, func(a, b swept) int { return cmp.Compare(a.at, b.at) })
+}
+
+// lens is the memory through which one goroutine reads.
+type lens struct {
+	reader   *Reader
+	gatherer disk.Gatherer
+	maker    maker
+}
+
+// read reads pieces that are in order, all at once, and those that are [adjacent] in one read. It gives each
+// chunk to found, or if its piece was a patch, to lower.
+func (l *lens) read(pieces []swept, gap, most int, found func(id uint32, chunk []byte), lower func(swept)) Cost {
+	r := l.reader
+	var spans []disk.Span
+	var runs [][]swept
 	for len(pieces) > 0 {
-		n, size := adjacent(pieces, disk.Block, most)
+		n, size := adjacent(pieces, gap, most)
 		if file, known := r.fileOf(pieces[0].at); known {
-			disk.Expect(r.files[file].File, pieces[0].at.offset(), size)
+			spans, runs = append(spans, disk.Span{File: r.files[file].File, Offset: pieces[0].at.offset(), Size: size}), append(runs, pieces[:n])
+		} else {
+			for _, c := range pieces[:n] {
+				found(c.id, nil)
+			}
 		}
 		pieces = pieces[n:]
 	}
+	cost := Cost{len(spans), l.gatherer.Read(spans)}
+	for i, span := range spans {
+		file, _ := r.fileOf(runs[i][0].at)
+		for _, c := range runs[i] {
+			depth := 0
+			if c.above != nil {
+				depth = c.above.depth
+			}
+			switch piece, below := r.pieceIn(file, c.at, span.Data[min(c.at.offset()-span.Offset, int64(len(span.Data))):]); {
+			case below == 0:
+				found(c.id, l.maker.applyAll(piece, c.above))
+			case depth >= maxChain:
+				found(c.id, nil)
+			default:
+				lower(swept{below, c.id, &layer{slices.Clone(piece), below, c.above, depth + 1}})
+			}
+		}
+	}
+	return cost
 }
 
 // adjacent returns how many of some pieces follow the first with no wider gap, and begin within so many bytes. They span size bytes.
@@ -116,27 +177,10 @@ func adjacent(pieces []swept, gap, bytes int) (n, size int) {
 	return n, size
 }
 
-// descend is given bytes from a chunk's next piece on. It returns the piece below that, or else calls found.
-func (r *Reader) descend(file int, c swept, data []byte, m *maker, found func(id uint32, chunk []byte)) (_ swept, more bool) {
-	var above [][]byte
-	if c.patches != nil {
-		above = *c.patches
-	}
-	switch piece, below := r.pieceIn(file, c.at, data); {
-	case below == 0:
-		found(c.id, m.applyAll(piece, above))
-	case len(above) == maxChain:
-		found(c.id, nil)
-	default:
-		return swept{below, c.id, new(append(above, slices.Clone(piece)))}, true
-	}
-	return swept{}, false
-}
-
-// applyAll takes patches from the top down, and returns the chunk unchecked.
-func (m *maker) applyAll(chunk []byte, patches [][]byte) []byte {
-	for _, patch := range slices.Backward(patches) {
-		chunk = m.apply(chunk, patch)
+// applyAll returns, unchecked, what some patches make of a chunk.
+func (m *maker) applyAll(chunk []byte, lowest *layer) []byte {
+	for n := 0; lowest != nil && n < maxChain; n, lowest = n+1, lowest.above {
+		chunk = m.apply(chunk, lowest.patch)
 	}
 	return chunk
 }
@@ -163,73 +207,4 @@ func (r *Reader) pieceIn(file int, at Place, data []byte) (piece []byte, below P
 		_, below, _ = firstPatch(piece)
 	}
 	return piece, below
-}
-
-// Sweep reads very many chunks in few reads. It begins with the newest file, whose chunks
-// have changed last, and so are likely to be wanted first. A patch waits in memory for its base.
-type Sweep struct {
-	// Skip, if set, says which chunks are no longer wanted.
-	Skip func(id uint32) bool
-
-	reader  *Reader
-	byFile  [][]swept
-	file    int     // of current
-	current []swept // in order of place
-	scratch []byte
-	maker   maker
-}
-
-type swept struct {
-	at      Place
-	id      uint32
-	patches *[][]byte // those above the piece, if there are any
-}
-
-func sortByPlace(pieces []swept) {
-	slices.SortFunc(pieces, func(a, b swept) int { return cmp.Compare(a.at, b.at) })
-}
-
-// Sweep returns a sweep of no chunks, for one goroutine.
-func (r *Reader) Sweep() *Sweep { return &Sweep{reader: r, byFile: make([][]swept, len(r.files))} }
-
-// Add names a chunk before the first Step, and reports whether its file is known.
-func (w *Sweep) Add(at Place, id uint32) bool { return w.add(swept{at: at, id: id}) }
-
-func (w *Sweep) add(c swept) bool {
-	i, ok := w.reader.fileOf(c.at)
-	if ok {
-		w.byFile[i] = append(w.byFile[i], c)
-	}
-	return ok
-}
-
-// Step reads about so many bytes, and reports whether any chunk was left to read. Found gets each chunk
-// unchecked, or nil, and may not keep it.
-func (w *Sweep) Step(bytes int, found func(id uint32, chunk []byte)) (more bool) {
-	if len(w.current) == 0 {
-		for w.file = len(w.byFile) - 1; w.file >= 0 && len(w.byFile[w.file]) == 0; {
-			w.file--
-		}
-		if w.file < 0 {
-			return false
-		}
-		w.current, w.byFile[w.file] = w.byFile[w.file], nil
-		w.current = slices.DeleteFunc(w.current, func(c swept) bool { return w.Skip != nil && w.Skip(c.id) })
-		sortByPlace(w.current)
-	}
-	// A read of its own costs as much as the gap that is worth reading through.
-	for ; bytes > 0 && len(w.current) > 0; bytes -= maxGap {
-		n, size := adjacent(w.current, maxGap, bytes)
-		f, start := w.reader.files[w.file].File, w.current[0].at.offset()
-		disk.Expect(f, start, size)
-		data := disk.ReadBulk(f, &w.scratch, start, size, false)
-		for _, c := range w.current[:n] {
-			rest := data[min(c.at.offset()-start, int64(len(data))):]
-			if below, more := w.reader.descend(w.file, c, rest, &w.maker, found); more && !w.add(below) {
-				found(c.id, nil)
-			}
-		}
-		w.current, bytes = w.current[n:], bytes-size
-	}
-	return true
 }

@@ -1,0 +1,101 @@
+package blobs
+
+import (
+	"slices"
+	"sync"
+)
+
+// SweepGap is the unwanted bytes that a [Sweep] reads through. It would be quicker with a quarter of that, but
+// requests have a better use for the disk's operations.
+const SweepGap = 64 << 10
+
+// Sweep reads very many chunks in few reads. It begins with the newest file, whose chunks
+// have changed last, and so are likely to be wanted first. A patch waits in memory for its base.
+type Sweep struct {
+	// Skip, if set, says which chunks are not wanted.
+	Skip func(id uint32) bool
+
+	lens
+	byFile  [][]swept
+	current []swept // in order of place
+}
+
+// passed has, by id, the lowest patch that the sweep has read of each chunk that it has yet to finish.
+type passed struct {
+	mu     sync.Mutex
+	layers []*layer
+}
+
+func (p *passed) get(id uint32) *layer {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if uint(id) >= uint(len(p.layers)) {
+		return nil
+	}
+	return p.layers[id]
+}
+
+func (p *passed) set(id uint32, lowest *layer) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.layers[id] = lowest
+}
+
+// Sweep returns a sweep of no chunks, whose ids will be below a bound, for one goroutine. Call it before any other use of the Reader.
+func (r *Reader) Sweep(bound int) *Sweep {
+	r.passed.layers = make([]*layer, bound)
+	return &Sweep{lens: lens{reader: r}, byFile: make([][]swept, len(r.files))}
+}
+
+// Add names a chunk, and reports whether its file is known.
+func (w *Sweep) Add(at Place, id uint32) bool { return w.add(swept{at: at, id: id}) }
+
+func (w *Sweep) add(c swept) bool {
+	i, ok := w.reader.fileOf(c.at)
+	if ok {
+		w.byFile[i] = append(w.byFile[i], c)
+		w.reader.passed.set(c.id, c.above)
+	}
+	return ok
+}
+
+// Step reads about so many bytes, and makes no read only if no chunk is left. Found gets each chunk
+// unchecked, or nil, and may not keep it.
+func (w *Sweep) Step(bytes int, found func(id uint32, chunk []byte)) Cost {
+	if len(w.current) == 0 && !w.nextFile() {
+		return Cost{}
+	}
+	end, gap := func(id uint32, chunk []byte) {
+		w.reader.passed.set(id, nil)
+		found(id, chunk)
+	}, min(SweepGap, bytes/4)
+	taken := 0
+	for room := bytes; room > 0 && taken < len(w.current); {
+		n, size := adjacent(w.current[taken:], gap, room)
+		taken, room = taken+n, room-size-gap-1
+	}
+	pieces := w.current[:taken]
+	w.current = w.current[taken:]
+	defer clear(pieces) // so that their patches are freed
+	return w.read(pieces, gap, bytes, end, func(c swept) {
+		if !w.add(c) {
+			end(c.id, nil)
+		}
+	})
+}
+
+// nextFile turns to the newest file that has a piece which is wanted, and reports whether there was one.
+func (w *Sweep) nextFile() bool {
+	for file := len(w.byFile) - 1; file >= 0 && len(w.current) == 0; file-- {
+		w.current, w.byFile[file] = w.byFile[file], nil
+		w.current = slices.DeleteFunc(w.current, func(c swept) bool {
+			skip := w.Skip != nil && w.Skip(c.id)
+			if skip {
+				w.reader.passed.set(c.id, nil)
+			}
+			return skip
+		})
+	}
+	sortByPlace(w.current)
+	return len(w.current) > 0
+}
