@@ -39,7 +39,7 @@ func (s *Store) Scrub(budget int) (passed bool) {
 	for budget > 0 {
 		size, next := s.scrubPage(at.key, budget)
 		if at.key, budget = append(at.key[:0], next...), budget-max(size, NodeSize-hashSize); len(next) == 0 {
-			at.slot = 0
+			at.slot, s.undo.spares = 0, nil
 			check(s.tree.endsBefore(len(s.blocks)), "the tree has more chunks than the store")
 			return true
 		}

@@ -8,8 +8,9 @@ import "slices"
 // maxStepBytes bounds a step. One that outgrows it cannot be undone.
 const maxStepBytes = 16 << 20
 
-// Several steps often become final at once.
-const maxSpares, maxSpareBytes = 6, 1 << 20
+// Spares have room for a busy group's whole pipeline. Steps are largest at the peak, and one that starts
+// afresh makes five times its size in garbage.
+const maxSpares, maxSpareBytes = 16, 2 * maxStepBytes
 
 // undoLog has the steps that can still be undone, oldest first.
 //
@@ -17,7 +18,7 @@ const maxSpares, maxSpareBytes = 6, 1 << 20
 // Restored: [Store.KeepSteps] drops all but the number that the owner asks for.
 type undoLog struct {
 	steps []undoStep
-	// spares are a few dropped steps, whose memory the next reuse.
+	// spares are a few dropped steps, whose memory the next reuse. Each pass of the scrubber frees them.
 	spares []undoStep
 }
 
@@ -35,6 +36,8 @@ type edit struct{ slot, at, removed, inserted uint32 }
 
 const editSize = 16
 
+func (u *undoStep) memory() int { return cap(u.removed) + editSize*cap(u.edits) }
+
 // BeginStep makes the writes from here on a step that [Store.Undo] can take back.
 func (s *Store) BeginStep() {
 	u := &s.undo
@@ -50,9 +53,13 @@ func (s *Store) BeginStep() {
 func (s *Store) KeepSteps(last int) {
 	u := &s.undo
 	if final := len(u.steps) - max(last, 0); final > 0 {
+		room := maxSpareBytes
+		for i := range u.spares {
+			room -= u.spares[i].memory()
+		}
 		for _, step := range u.steps[:final] {
-			if len(u.spares) < maxSpares && cap(step.removed)+editSize*cap(step.edits) <= maxSpareBytes {
-				u.spares = append(u.spares, step)
+			if len(u.spares) < maxSpares && step.memory() <= room {
+				u.spares, room = append(u.spares, step), room-step.memory()
 			}
 		}
 		u.steps = slices.Delete(u.steps, 0, final)

@@ -77,3 +77,22 @@ func TestATryIsTakenBackHoweverLargeOrJoinsItsStep(t *testing.T) {
 		t.Errorf("the undo leaves something of it, with the error %v", s.Err())
 	}
 }
+
+func TestLargeStepsReuseTheirMemoryUntilTheScrubberFreesIt(t *testing.T) {
+	s, key, value := New(Options{Key: testKey}), []byte("key"), make([]byte, 2000)
+	pipeline := func() {
+		for range 8 {
+			s.BeginStep()
+			for range 1000 {
+				s.Put(key, value)
+			}
+		}
+		s.KeepSteps(0)
+	}
+	if allocations := testing.AllocsPerRun(3, pipeline); allocations > 0 {
+		t.Errorf("eight steps of 2 MB take %v allocations", allocations)
+	}
+	if !s.Scrub(1<<20) || len(s.undo.spares) > 0 {
+		t.Errorf("%d spares outlast a pass", len(s.undo.spares))
+	}
+}
