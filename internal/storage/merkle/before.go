@@ -62,8 +62,8 @@ func (b *befores) takeBack(c *Changes) {
 	}
 }
 
-// handOver gives a cut its chunks, if they fit in maxBytes.
-func (s *Store) handOver(cut *Changes, maxBytes int) {
+// handOver gives a cut its chunks, if they fit in maxBytes. The ranks are those of the changed slots.
+func (s *Store) handOver(cut *Changes, ranks []uint32, maxBytes int) {
 	b, total := &s.changed.befores, 0
 	for _, leaf := range cut.Slots {
 		total += int(s.blocks[leaf.Number].size)
@@ -72,9 +72,9 @@ func (s *Store) handOver(cut *Changes, maxBytes int) {
 		return
 	}
 	chunks := make([]Change, len(cut.Slots))
-	for _, first := range b.firsts {
-		if i, ok := SearchLeaves(cut.Slots, first.Number); ok {
-			chunks[i] = first
+	for i := range b.firsts {
+		if first, slots := &b.firsts[i], &s.changed.slots; slots.has(first.Number) {
+			chunks[slots.rank(first.Number, ranks)] = *first
 		}
 	}
 	for i, leaf := range cut.Slots {

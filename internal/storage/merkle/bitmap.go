@@ -36,6 +36,20 @@ func (b *bitmap) take() uint32 {
 	return n
 }
 
+// ranks returns, for each word and last for the end, how many numbers the set has before it.
+func (b *bitmap) ranks() []uint32 {
+	ranks := make([]uint32, len(b.words)+1)
+	for i, word := range b.words {
+		ranks[i+1] = ranks[i] + uint32(bits.OnesCount64(word))
+	}
+	return ranks
+}
+
+// rank returns how many numbers the set has below one of them.
+func (b *bitmap) rank(n uint32, ranks []uint32) uint32 {
+	return ranks[n/64] + uint32(bits.OnesCount64(b.words[n/64]&(1<<(n%64)-1)))
+}
+
 // sound reports whether what full claims is true of the word that n is in.
 func (b *bitmap) sound(n uint32) bool {
 	return uint(b.full) <= uint(len(b.words)) && (n/64 >= b.full || ^b.words[n/64] == 0)
