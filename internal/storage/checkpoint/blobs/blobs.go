@@ -50,8 +50,11 @@ type Set struct {
 	writeErr error
 	outgoing batch
 	packing  []byte
+	// lists has the memory in which each stream's last segment gathered its patches, for the next.
+	lists [streams][]patch
 
 	patching     [3][]byte
+	bodies       []byte // of the proposals
 	wrongPatches uint64
 
 	readErr  error
@@ -163,7 +166,7 @@ func (p *Set) open(number uint32, sample bool, buffer *[]byte) (*segment, error)
 	}
 	g := &segment{number: number, file: file, version: file.Version()}
 	g.size, _ = file.Size()
-	if _, ok := g.readTable(&p.key); ok {
+	if g.loadTable(&p.key) {
 		return g, nil
 	}
 	// Cached garbage is quick to search, and is best cut away before the kernel writes it out.

@@ -2,6 +2,7 @@ package blobs
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
@@ -81,13 +82,22 @@ func (p *Set) propose(e *entry, chunk []byte, chain []piece, before []byte) *pro
 	if len(chain) > maxDepth || len(scratch[2])+min(patchOverhead, p.slice/256) > Span(len(chunk))/2 {
 		return nil
 	}
-	o := &proposal{below: chain[0].hash, body: append([]byte(nil), scratch[2]...), memo: newMemo(e.hash, chain[0].hash, edit)}
+	o := &proposal{below: chain[0].hash, body: p.keepBody(scratch[2]), memo: newMemo(e.hash, chain[0].hash, edit)}
 	o.checksum = o.sum(e)
 	if scratch[1], ok = merkle.ApplyPatch(scratch[1][:0], before, o.body, len(chunk)); !ok || p.key.Of(scratch[1]) != e.hash || !e.usable(scratch[1]) {
 		p.wrongPatches++
 		return nil
 	}
 	return o
+}
+
+// keepBody returns a copy that lasts until nothing is staged.
+func (p *Set) keepBody(body []byte) []byte {
+	if len(p.bodies) > segmentSlices*p.slice {
+		p.bodies = nil
+	}
+	p.bodies = append(p.bodies, body...)
+	return slices.Clip(p.bodies[len(p.bodies)-len(body):])
 }
 
 // WrongPatches counts the patches that did not make their chunk, before they were written or after. Each

@@ -122,6 +122,8 @@ func (g *segment) intact(key *checksum.Key, e *entry, data []byte, offset uint32
 }
 
 func appendListing(to []byte, patches []patch) []byte {
+	const usualRow = 38
+	to = slices.Grow(to, len(patches)*usualRow)
 	end := uint32(0)
 	for i := range patches {
 		q := &patches[i]
@@ -132,14 +134,25 @@ func appendListing(to []byte, patches []patch) []byte {
 }
 
 func parseListing(rows []byte) (patches []patch, ok bool) {
+	count := 0
+	if !eachListed(rows, func(header, uint32) { count++ }) {
+		return nil, false
+	}
+	patches = slices.Grow(patches, count)
+	eachListed(rows, func(h header, offset uint32) { patches = append(patches, newPatch(h, offset)) })
+	return patches, true
+}
+
+// eachListed visits a listing's patches, and reports whether it can be parsed to its end.
+func eachListed(rows []byte, visit func(h header, offset uint32)) bool {
 	for end := uint32(0); len(rows) > 0; {
 		gap, n := binary.Uvarint(rows)
 		h, rest := cutHeader(rows[max(n, 0):])
 		if n <= 0 || rest == nil || gap > maxSegment || end > maxSegment {
-			return nil, false
+			return false
 		}
-		patches, rows = append(patches, newPatch(h, end+uint32(gap))), rest
-		end += uint32(gap) + uint32(h.span())
+		visit(h, end+uint32(gap))
+		rows, end = rest, end+uint32(gap)+uint32(h.span())
 	}
-	return slices.Clone(patches), true
+	return true
 }

@@ -171,35 +171,41 @@ func (t part) appendSigned(key *checksum.Key, to, rows []byte, offset int64) []b
 	return append(le.AppendUint32(append(to, rows...), uint32(int64(len(rows))/t.rowSize)), hash[:]...)
 }
 
-// readTable sets the entries and the patches from the table, if there is a good one, and returns where it begins.
-func (g *segment) readTable(key *checksum.Key) (start int64, ok bool) {
+// readTable returns the table's entries and the rows of its listing, if both are signed, and where it begins.
+func (g *segment) readTable(key *checksum.Key) (entries []entry, listing []byte, start int64, ok bool) {
 	table, start, ok := g.readSigned(key, tablePart, g.size)
 	if !ok {
-		return 0, false
+		return nil, nil, 0, false
 	}
-	entries := make([]entry, len(table)/rowSize)
+	entries = make([]entry, len(table)/rowSize)
 	for i := range entries {
 		row := table[i*rowSize:]
 		entries[i] = entry{hash: checksum.Hash(row), offset: le.Uint32(row[16:]), shape: le.Uint32(row[20:])}
 	}
 	if hasPacks(entries) {
-		if table, start, ok = g.readSigned(key, listingPart, start); ok {
-			g.patches, ok = parseListing(table)
-		}
+		listing, start, ok = g.readSigned(key, listingPart, start)
+	}
+	return entries, listing, start, ok
+}
+
+// loadTable sets the entries and the patches from the table, and reports whether there is a good one.
+func (g *segment) loadTable(key *checksum.Key) bool {
+	entries, listing, _, ok := g.readTable(key)
+	if ok {
+		g.patches, ok = parseListing(listing)
 	}
 	if ok {
 		g.entries = entries
 	}
 	g.sums = g.addUp()
-	return start, ok
+	return ok
 }
 
 // matchesTable reports whether the file has a table of the same frames as memory, and returns where that begins.
 func (g *segment) matchesTable(key *checksum.Key) (start int64, ok bool) {
-	fresh := segment{file: g.file, size: g.size}
-	start, ok = fresh.readTable(key)
-	return start, ok && g.unchanged() &&
-		slices.EqualFunc(fresh.entries, g.entries, func(a, b entry) bool { return a == entry{hash: b.hash, offset: b.offset, shape: b.shape} })
+	entries, listing, start, ok := g.readTable(key)
+	return start, ok && eachListed(listing, func(header, uint32) {}) && g.unchanged() &&
+		slices.EqualFunc(entries, g.entries, func(a, b entry) bool { return a == entry{hash: b.hash, offset: b.offset, shape: b.shape} })
 }
 
 // replaceTable writes the table anew, given where the old one begins.
@@ -237,10 +243,11 @@ func (g *segment) endsInAFrame() bool {
 // writeTable ends a segment whose frames are synced. It may fail harmlessly.
 func (g *segment) writeTable(key *checksum.Key) {
 	var table []byte
-	if hasPacks(g.entries) {
-		table = listingPart.appendSigned(key, nil, appendListing(nil, g.patches), g.size)
-	}
 	rows := make([]byte, 0, len(g.entries)*rowSize)
+	if hasPacks(g.entries) {
+		listing := appendListing(nil, g.patches)
+		table = listingPart.appendSigned(key, make([]byte, 0, len(listing)+cap(rows)+2*endSize), listing, g.size)
+	}
 	for _, e := range g.entries {
 		rows = le.AppendUint32(le.AppendUint32(append(rows, e.hash[:]...), e.offset), e.shape)
 	}

@@ -127,6 +127,7 @@ func (p *Set) Flush(inflow Inflow) (written int) {
 		}
 	}
 	if p.restage(rest); p.Flushed() {
+		p.bodies = p.bodies[:0]
 		for _, g := range p.segments {
 			g.copying = false
 		}
@@ -157,7 +158,8 @@ func (p *Set) flush(to stream, inflow Inflow, done []bool) (written int, ok bool
 		if inflow == Flood {
 			disk.Uncache(g.file, 0, g.size) // the store has it, so the page cache need not
 		}
-		g.entries, g.patches = slices.Clone(g.entries), slices.Clone(g.patches)
+		p.lists[to] = g.patches[:0]
+		g.entries, g.patches = slices.Clone(g.entries), append([]patch(nil), g.patches...)
 		g.writeTable(&p.key)
 		p.deactivate(g)
 	}
@@ -312,7 +314,7 @@ func (p *Set) activeSegment(to stream) (*segment, error) {
 		if size, err := file.Size(); err != nil {
 			return nil, err
 		} else if size == stale {
-			p.active[to] = number
+			p.active[to], g.patches, p.lists[to] = number, p.lists[to][:0], nil
 			return g, nil
 		}
 		if p.rescan(number); p.readErr != nil { // a file that was not known

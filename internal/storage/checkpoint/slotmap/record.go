@@ -95,6 +95,7 @@ func (r *Record) sections() (s sections) {
 	for _, file := range r.Files {
 		s[filesSection] = le.AppendUint32(le.AppendUint32(s[filesSection], file.File), file.End)
 	}
+	s[pagesSection], s[rowsSection] = make([]byte, 0, len(r.Pages)*leafSize), make([]byte, 0, len(r.Slots)*rowSize)
 	for _, page := range r.Pages {
 		s[pagesSection] = appendLeaf(s[pagesSection], page)
 	}
@@ -132,6 +133,11 @@ func each(section []byte, size int) func(func([]byte) bool) {
 }
 
 func (s *sections) body() (body []byte) {
+	size := 0
+	for _, section := range s {
+		size += 4 + len(section)
+	}
+	body = make([]byte, 0, size)
 	for _, section := range s {
 		body = append(le.AppendUint32(body, uint32(len(section))), section...)
 	}
