@@ -40,6 +40,8 @@ type logWriter struct {
 	best     protocol.Entry
 	head     protocol.Point
 	checksum uint64
+
+	encoded []byte // the last write's records, whose memory the next reuses
 }
 
 func (s *logWriter) sum() uint64 {
@@ -285,14 +287,26 @@ func decodeMark(data []byte) (mark protocol.Mark) {
 
 var errCorruptWrite = corrupt.MemoryError("a record or the mark rotted on its way to the disk")
 
+// maxKeptBytes is a full pipeline of entries.
+const maxKeptBytes = 4 << 20
+
 func (s *logWriter) write(w *protocol.Write) error {
 	records := make([]wal.Record, len(w.Records))
+	size := 0
 	for i := range w.Records {
-		record, size := &w.Records[i], 1024
-		for _, body := range record.Bodies {
+		size += 1024
+		for _, body := range w.Records[i].Bodies {
 			size += len(body.Data) + 64
 		}
-		records[i] = wal.Record{Name: record.Hash, Position: record.Position, Data: protocol.Encode(make([]byte, 0, size), record)}
+	}
+	encoded := slices.Grow(s.encoded[:0], size)
+	if cap(encoded) <= maxKeptBytes {
+		s.encoded = encoded
+	}
+	for i := range w.Records {
+		record, start := &w.Records[i], len(encoded)
+		encoded = protocol.Encode(encoded, record)
+		records[i] = wal.Record{Name: record.Hash, Position: record.Position, Data: slices.Clip(encoded[start:])}
 		// The log is about to checksum these bytes, which would make any earlier corruption look
 		// valid.
 		if !record.Intact() || !s.config.Signer().Authenticates(&record.Entry) {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"iter"
+	"slices"
 
 	"github.com/klauspost/compress/s2"
 	"github.com/zeebo/xxh3"
@@ -60,11 +61,13 @@ type frame struct {
 
 func (f frame) size() int { return headerSize + len(f.body) }
 
-// compress returns the frame with its body compressed, if that saves a sixteenth or more.
-func (f frame) compress() frame {
+// compress returns the frame with its body compressed, if that saves a sixteenth or more. It appends that body to a buffer.
+func (f frame) compress(buffer *[]byte) frame {
 	if len(f.body) >= minCompressed {
-		if body := s2.EncodeSnappy(nil, f.body); len(body) <= len(f.body)*15/16 {
-			f.body, f.compressed = body, true
+		used := len(*buffer)
+		*buffer = slices.Grow(*buffer, s2.MaxEncodedLen(len(f.body)))
+		if body := s2.EncodeSnappy((*buffer)[used:cap(*buffer)], f.body); len(body) <= len(f.body)*15/16 {
+			f.body, f.compressed, *buffer = body, true, (*buffer)[:used+len(body)]
 		}
 	}
 	return f

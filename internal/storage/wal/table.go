@@ -78,7 +78,7 @@ func (l *Log) writeTable(s *segment) error {
 	if err != nil || len(rows) > largestRecord {
 		return err
 	}
-	f := frame{kind: kindTable, generation: l.tail.generation, name: name, body: rows}.compress()
+	f := frame{kind: kindTable, generation: l.tail.generation, name: name, body: rows}.compress(new([]byte))
 	raw := l.scratch(l.codec.padded(f.size()))
 	clear(raw)
 	l.codec.encode(raw, 0, f)

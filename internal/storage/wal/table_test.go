@@ -248,7 +248,7 @@ func FuzzFrameBody(f *testing.F) {
 	seed := newRigWithTables(f)
 	table, _ := seed.readTable(seed.segments[0])
 	f.Add(table.body, false)
-	f.Add(frame{body: make([]byte, minCompressed)}.compress().body, true)
+	f.Add(frame{body: make([]byte, minCompressed)}.compress(new([]byte)).body, true)
 	f.Fuzz(func(t *testing.T, body []byte, compressed bool) {
 		r := newRigWithTables(t)
 		name, err := r.segments[0].fingerprint()

@@ -104,6 +104,7 @@ type Log struct {
 
 	scrubber scrubber
 	buffer   []byte
+	packed   []byte // for compressed bodies
 	broken   bool
 }
 

@@ -63,6 +63,9 @@ func (l *Log) write(records []Record, copied *mark) (err error) {
 	return err
 }
 
+// maxKept bounds each buffer that is kept for the next write.
+const maxKept = 4 << 20
+
 // pending is a frame that is about to be written.
 type pending struct {
 	frame
@@ -72,10 +75,14 @@ type pending struct {
 
 func (l *Log) writeOnce(records []Record, copied *mark) error {
 	queue := make([]pending, 0, len(records)+1)
+	packed := l.packed[:0]
 	for _, r := range records {
 		if !l.Has(r.Name) {
-			queue = append(queue, pending{frame{kind: kindRecord, name: r.Name, body: r.Data}.compress(), r.Position, l.summarize(r.Data)})
+			queue = append(queue, pending{frame{kind: kindRecord, name: r.Name, body: r.Data}.compress(&packed), r.Position, l.summarize(r.Data)})
 		}
+	}
+	if cap(packed) <= maxKept {
+		l.packed = packed
 	}
 	if copied != nil {
 		queue = append(queue, pending{frame: copied.frame(kindCopy)})
@@ -179,7 +186,6 @@ func (l *Log) largestSpare() (best *segment) {
 
 // scratch returns a buffer that is good until the next call.
 func (l *Log) scratch(size int) []byte {
-	const maxKept = 4 << 20
 	if size > maxKept {
 		return l.codec.allocate(size)
 	}
