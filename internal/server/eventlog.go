@@ -178,6 +178,10 @@ func (s *eventLog) describe(view *consensus.View, fetched uint64) string {
 		return "waiting for " + absent + "; " + view.WaysOutOfDoubt()
 	case consensus.StateIsolated:
 		return "cannot hear " + absent
+	case consensus.StateCatchingUp:
+		if view.Applied == (protocol.AppliedState{}) {
+			return "loading its state"
+		}
 	case consensus.StateServing:
 		took := fmt.Sprintf("after %.1f s", max(s.entered.Sub(s.left), 0).Seconds())
 		if fetched > s.fetched {

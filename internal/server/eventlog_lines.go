@@ -76,7 +76,7 @@ var lines = map[any]line{
 	consensus.StateResetting:  {slog.LevelInfo, "agreeing on a new epoch"},
 	consensus.StateRepairing:  {slog.LevelInfo, "fetching what it lacks from the others"},
 	consensus.StateElecting:   {slog.LevelInfo, "waiting for an election"},
-	consensus.StateCatchingUp: {slog.LevelInfo, "loading its state and replaying the log"},
+	consensus.StateCatchingUp: {slog.LevelInfo, "catching up with the others"},
 	consensus.StateStandby:    {slog.LevelInfo, "ready to be given a vote"},
 	consensus.StateJoining:    {slog.LevelInfo, "waiting to be admitted as a voter"},
 	consensus.StateServing:    {slog.LevelInfo, "serving"},

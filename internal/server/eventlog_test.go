@@ -45,6 +45,18 @@ func (t *eventLogDriver) kinds() (kinds []string) {
 	return kinds
 }
 
+func TestOnlyAReplicaWithoutAStateSaysThatItLoadsOne(t *testing.T) {
+	for position, loading := range map[uint64]bool{0: true, 7: false} {
+		s, view := newEventLogDriver(), consensus.View{State: consensus.StateCatchingUp}
+		view.Applied.Position = position
+		s.observe(s.now, &view, 0)
+		s.observe(s.now.Add(settled), &view, 0)
+		if said := s.written.String(); !strings.Contains(said, "event=catching-up") || strings.Contains(said, "loading") != loading {
+			t.Errorf("at position %d: %s", position, said)
+		}
+	}
+}
+
 func TestRepairIsToldInAFewLines(t *testing.T) {
 	s := newEventLogDriver()
 	s.emit(s.now, protocol.NoticeAnchorLost, "")
