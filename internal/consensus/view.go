@@ -67,6 +67,8 @@ type View struct {
 	// Ahead is the seats that would each answer a request sooner than this replica: a majority
 	// that has applied much more or is warm while it is cold, or those that hear a leader which this replica does not.
 	Ahead Seats
+	// Front is the peers that have applied as far as Reached, if they are a majority and Confirmed is not that far.
+	Front Seats
 	// Pending is how many of the replica's own batches have not been applied.
 	Pending int
 	// Log is how many entries the replica keeps.
@@ -115,6 +117,9 @@ func (n *Node) View() View {
 		v.Earliest, v.Latest = v.Clock-min(c.high, v.Clock), v.Clock+c.low
 	}
 	v.LogFull = v.Accepting && !n.applier.roomInLog(env, log.successor(env, &n.mark, &n.checkpoints))
+	if v.Confirmed.Position < v.Reached {
+		v.Front = peers.majorityAt(env, v.Reached)
+	}
 	v.Straggling = n.stragglers.seats(env)
 	v.Restoring = restoring(env, peers, &n.applier, v.Willing)
 	v.Led = v.Willing & peers.where(env, func(_ Seat, p *peer) bool { return !p.status.Leaderless })
@@ -133,6 +138,17 @@ func (n *Node) View() View {
 	return v
 }
 
+// majorityAt returns the peers that have lately said that they have applied a position, if they are a majority.
+func (t *peerTable) majorityAt(env *environment, position uint64) Seats {
+	seats := t.where(env, func(seat Seat, p *peer) bool {
+		return seat != env.self() && p.latestAge < leaderTimeout && p.latest.Position >= position
+	})
+	if !env.isMajority(seats) {
+		return 0
+	}
+	return seats
+}
+
 func seatsAhead(env *environment, peers *peerTable, mark *markState, leader *leaderWatch, own *applier) Seats {
 	// After so long, the peers that had lost the leader too would have said so.
 	if leader.leaderless > leaderTimeout {
@@ -141,13 +157,7 @@ func seatsAhead(env *environment, peers *peerTable, mark *markState, leader *lea
 	if warm := warmPeers(env, peers, own); warm != 0 {
 		return warm
 	}
-	ahead := peers.where(env, func(_ Seat, p *peer) bool {
-		return p.latestAge < leaderTimeout && p.latest.Position > own.State.Position+uint64(env.Window/2)
-	})
-	if !env.isMajority(ahead) {
-		return 0
-	}
-	return ahead
+	return peers.majorityAt(env, own.State.Position+uint64(env.Window/2)+1)
 }
 
 // restoring goes by the latest state among this replica's and the willing peers'. A replica that is behind

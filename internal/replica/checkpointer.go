@@ -27,6 +27,8 @@ type checkpointer struct {
 	// lent is the same for the chunks from which a refill is served, and wouldBorrow asks for them.
 	lent        handover
 	wouldBorrow atomic.Bool
+	// pressed is set while the store must write as fast as it can.
+	pressed atomic.Bool
 	// offered is the root of [consensus.Node.Offer]. The state machine serves that.
 	offered shared[checksum.Hash]
 
@@ -239,7 +241,8 @@ func (k *checkpointer) work(post func(any)) (more bool) {
 	if more = k.warm(); k.checkpoints == nil {
 		return more
 	}
-	disk.Hurry(k.config.Checkpoints, k.checkpoints.Pressed() || k.cuts.overdue.Load())
+	k.pressed.Store(k.checkpoints.Pressed() || k.cuts.overdue.Load())
+	disk.Hurry(k.config.Checkpoints, k.pressed.Load())
 	_, stepped := k.checkpoints.Step()
 	k.cuts.note(k.checkpoints, k.config.Savepoints)
 	k.send(post)

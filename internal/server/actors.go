@@ -3,6 +3,8 @@ package server
 import (
 	"context"
 	"fmt"
+	"runtime"
+	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/monotonic"
@@ -23,13 +25,20 @@ func (s *server) runStateMachine(ctx context.Context) {
 	var reading pace.Reading
 	in, post := s.inbox(replica.StateMachine), s.watchdog.applying(s.Post)
 	handle := s.stopwatch.timing(func(mail []any) { s.replica.Handle(replica.StateMachine, mail, post) })
-	machine := pace.Machine{Handle: handle, Uptime: uptime, Abandoned: s.batcher.Abandoned}
+	machine := pace.Machine{Handle: s.precedence.resting(s.bypassed, handle), Uptime: uptime, Abandoned: s.batcher.Abandoned}
 	for in.wait(ctx) {
+		s.precedence.setApplying(true)
 		if reading.Handle(in.mail, machine) {
 			in.box.wake()
 		}
+		s.precedence.setApplying(!in.box.empty())
 		s.metrics.state.note(s.replica.Figures())
 	}
+}
+
+// bypassed reports whether clients' requests are on their way through peers, and no write waits for this replica's state machine.
+func (s *server) bypassed() bool {
+	return s.batcher.Lagging() && s.View().Pending == 0 && s.batcher.Pending() > 0
 }
 
 // runCheckpointer handles the checkpointer's mail, and in between runs its background work. That gives way
@@ -38,18 +47,30 @@ func (s *server) runCheckpointer(ctx context.Context) {
 	low, post := startBackground(), s.Post
 	defer low.stop()
 	step := func() bool { return s.replica.Work(post) }
-	work := func() (more bool) {
+	work := func(mail []any) (more bool) {
 		if view := s.View(); view.Cold || s.replica.SavepointIsLate() || view.State != consensus.StateServing && view.State != consensus.StateCatchingUp {
 			return step()
 		}
-		return low.run(uptime(), step)
+		if runtime.GOMAXPROCS(0) >= leastProcessors {
+			return low.run(uptime(), step)
+		}
+		// A thread of low priority would keep one of Go's few processors while it waited for a core.
+		if !s.replica.CheckpointerIsPressed() && !slices.ContainsFunc(mail, isFromPeer) {
+			s.precedence.awaitIdle()
+		}
+		return step()
 	}
 	for in := s.inbox(replica.Checkpointer); in.wait(ctx); {
 		s.thrift.review(uptime(), readUsage)
-		if s.replica.Handle(replica.Checkpointer, in.mail, post); work() {
+		if s.replica.Handle(replica.Checkpointer, in.mail, post); work(in.mail) {
 			in.box.wake()
 		}
 	}
+}
+
+func isFromPeer(mail any) bool {
+	_, ok := mail.(replica.BlobsReceived)
+	return ok
 }
 
 // runFrontend delivers replies and logs events, which keeps that work off the node's goroutine.
@@ -83,6 +104,7 @@ func (s *server) runNode(ctx context.Context, progress func(needs uint64)) error
 		now, state, leader := time.Now(), c.latest.State, c.latest.Leader
 		if c.in.ticked {
 			s.stopwatch.read()
+			s.precedence.noteTick(c.in.late)
 			c.pacer.Thrifty = s.thrift.on.Load()
 		}
 		if alarm := c.pacer.Turn(&c, c.in.mail, uptime()); alarm > 0 {
@@ -110,6 +132,7 @@ type nodeLoop struct {
 	out    bundles
 	post   func(any)
 	pacer  pace.Pacer
+	lag    pace.Lag
 	latest consensus.View
 }
 
@@ -117,6 +140,7 @@ func (c *nodeLoop) Step(mail []any) (spoke bool) {
 	c.replica.Handle(replica.Consensus, mail, c.post)
 	clear(mail)
 	c.latest = c.replica.View()
+	c.lag.Review(&c.latest, c.Latency(), uptime())
 	return c.out.flush()
 }
 
@@ -124,7 +148,9 @@ func (c *nodeLoop) Latest() *consensus.View { return &c.latest }
 func (c *nodeLoop) Latency() time.Duration  { return c.batcher.Latency() }
 
 func (c *nodeLoop) Cut(mail []any) (_ []any, more bool) {
-	return c.batcher.Cut(mail, &c.latest, time.Now())
+	view := c.latest
+	view.Ahead = c.lag.Quicker(&view)
+	return c.batcher.Cut(mail, &view, time.Now())
 }
 
 // bootToStart is how long the machine had been up at processStart.

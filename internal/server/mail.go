@@ -49,6 +49,12 @@ func (m *mailbox) wake() {
 	}
 }
 
+func (m *mailbox) empty() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return len(m.mail) == 0
+}
+
 // take returns all queued mail. before is the result of the previous call, whose memory is reused
 // for the queue.
 func (m *mailbox) take(before []any) []any {
@@ -80,6 +86,8 @@ type inbox struct {
 	// mail is what the last call of wait received. If ticked is set, it ends with a [replica.Tick].
 	mail   []any
 	ticked bool
+	// late is how long the last tick waited.
+	late time.Duration
 	// alarm ends a wait when there is no mail.
 	alarm *time.Timer
 
@@ -115,8 +123,8 @@ func (in *inbox) wait(ctx context.Context) bool {
 		rested = true
 	case <-ctx.Done():
 		return false
-	case <-in.ticker.C:
-		in.ticked = true
+	case due := <-in.ticker.C:
+		in.ticked, in.late = true, time.Since(due)
 	case <-in.box.wakeup:
 	case <-in.alarm.C:
 	}

@@ -76,6 +76,27 @@ func TestSlownessThatAllShareOrOnlyFollowersHaveChangesNoLeader(t *testing.T) {
 	})
 }
 
+// Its requests are sent to those, long before it is many entries behind.
+func TestReplicaThatAppliesSlowlyNamesThePeersInFront(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		behind, named := g.Cast()[8], 0
+		g.KeepWriting()
+		behind.toil.apply = 40 * time.Millisecond
+		for range 100 {
+			g.Run(5 * time.Millisecond)
+			view := behind.view()
+			if view.Front != 0 && view.Ahead == 0 {
+				named++
+			}
+			for seat := range view.Front.Each() {
+				g.Demand(view.Front.Count() >= 5 && g.nodes[seat].view().Signed > view.Confirmed.Position, "%v names %v", behind, view.Front)
+			}
+		}
+		g.Demand(named > 0, "it named nobody")
+		behind.toil.apply = 0
+	})
+}
+
 // The dead were near, but that makes no stragglers of the living.
 func TestMajorityThatIsFarApartHasNoStragglers(t *testing.T) {
 	tell(t, Options{Replicas: 5}, func(g *stage) {

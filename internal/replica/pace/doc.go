@@ -5,6 +5,7 @@
 //
 //	pace.go     when the node takes new batches, and sends
 //	rounds.go   when the leader makes an entry
+//	lag.go      when requests are better sent to a peer
 //	overdue.go  which of the node's fetches are worth sending
 //	reading.go  when the state machine runs reads
 package pace
