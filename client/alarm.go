@@ -91,6 +91,8 @@ func (c *Client) tick() {
 			c.overtake(call, now)
 		case now.Before(call.retryAt):
 			c.wakeBy(call.retryAt)
+		case call.rationed:
+			c.repeat(call, now)
 		default:
 			c.dispatch(call, now)
 		}

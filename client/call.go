@@ -32,9 +32,11 @@ type call struct {
 	failures int
 	// refused is whether a busy replica has refused it.
 	refused bool
-	// overloads counts the final refusals, which may end an expendable call.
-	overloads  int
-	expendable bool
+	// overloads counts the refusals by an overload. After each, an expendable call is rationed until it is sent again.
+	overloads            int
+	expendable, rationed bool
+	// margin is the least time that a rationed call must have left, to be sent.
+	margin time.Duration
 	// trouble is why the last attempt failed.
 	trouble error
 
@@ -59,10 +61,10 @@ type attempt struct {
 
 // callTable holds the calls in flight, oldest first, and their attempts.
 type callTable struct {
-	oldest, newest *call
-	count, refused int
-	attempts       map[uint64]*attempt
-	lastID         uint64
+	oldest, newest           *call
+	count, refused, rationed int
+	attempts                 map[uint64]*attempt
+	lastID                   uint64
 	// ended calls wait here for the client's mutex to be released.
 	ended []*call
 }
@@ -95,6 +97,16 @@ func (t *callTable) remove(call *call) {
 	if call.refused {
 		t.refused--
 	}
+	t.setRationed(call, false)
+}
+
+func (t *callTable) setRationed(call *call, rationed bool) {
+	if rationed && !call.rationed {
+		t.rationed++
+	} else if call.rationed && !rationed {
+		t.rationed--
+	}
+	call.rationed = rationed
 }
 
 func (t *callTable) markRefused(call *call) {

@@ -55,7 +55,7 @@ type Config struct {
 	// Timeout ends a call whose context has no deadline. The default is 30 s.
 	Timeout time.Duration
 
-	// Patient makes a call wait out an overload until its time is up, with pauses of at most a quarter of a second.
+	// Patient has a call that an overload refuses repeated within a quarter of a second, however few are answered.
 	// It is off because a fleet that did so would keep the overload going. Set it in an operator's tool, of which
 	// few run at once. See journal/bugs/commands-gave-up-in-a-short-overload.md.
 	Patient bool
@@ -114,8 +114,7 @@ type Client struct {
 	hedge    hedge
 	witness  witness
 	roster   roster
-	// owedAnswers is what it has yet to earn of the retries that it made in an overload.
-	owedAnswers int
+	ration   ration
 }
 
 // New returns a client. It does not connect, so it fails only for a bad Config.

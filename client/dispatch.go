@@ -21,6 +21,7 @@ const (
 	busyFailures = 4
 	// While so many calls that were refused for that reason are still being tried,
 	// new ones fail at once. They would only make a backlog that outlasts the overload.
+	// As many may wait for their ration. The next that an overload refuses then ends.
 	maxRefused = 1024
 )
 
@@ -124,7 +125,7 @@ func (c *Client) receive(reply *pb.Reply, from *connection, now time.Time) bool 
 	default:
 		from.answered, c.replicas.revoked = now, time.Time{}
 		from.replica.failures, from.replica.trouble, c.replicas.failures, c.replicas.rebuffed = 0, nil, 0, 0
-		c.owedAnswers = max(c.owedAnswers-1, 0)
+		c.noteAnswer(now)
 		if c.observe(stamp, now); from.voters != nil && response.Header != nil {
 			c.noteMembers(c.replicas.follow(from.voters), from.replica)
 			from.voters = nil
@@ -163,7 +164,7 @@ func (c *Client) answer(a *attempt, response *pb.Response, now time.Time) {
 
 // failed handles a replica's message that it has no response.
 func (c *Client) failed(a *attempt, reply *pb.Reply, now time.Time) {
-	refused, trouble := reply.Failure == pb.Failure_FAILURE_REFUSED, errors.New(reply.Reason)
+	refused, trouble := reply.Failure == pb.Failure_FAILURE_REFUSED, troubleIn(reply)
 	if !reply.Busy {
 		c.distrust(a, refused, trouble, now)
 		return

@@ -42,8 +42,8 @@ var (
 	// comes with the reason why the call ended, such as its context's error.
 	ErrUnavailable = errors.New("keelhaul: no answer from the group")
 	// ErrBusy means that a call was not sent: the client has [Config.MaxInFlight]
-	// calls, or a thousand that a busy group has refused. Together with ErrUnavailable
-	// it means that the group is overloaded. Wait before you try again.
+	// calls, or a thousand that a busy group has refused. Together with ErrUnavailable it means that
+	// the group was overloaded until the call's time was up, or that a thousand others were waiting for that to end.
 	ErrBusy   = errors.New("keelhaul: too many calls in flight")
 	ErrClosed = errors.New("keelhaul: client is closed")
 	// ErrRevoked means that replicas refuse the client's certificate. Later calls try
@@ -84,6 +84,38 @@ func (e *UnknownOutcomeError) Error() string {
 }
 
 func (e *UnknownOutcomeError) Unwrap() error { return e.Cause }
+
+// RefusalOf returns the reason for which a replica last refused a call that has failed, if one did.
+func RefusalOf(err error) (_ pb.Refusal, refused bool) {
+	if at, ok := errors.AsType[*replicaError](err); ok {
+		switch trouble := at.trouble.(type) {
+		case pb.Refusal:
+			return trouble, true
+		case *wordedRefusal:
+			return trouble.reason, true
+		}
+	}
+	return 0, false
+}
+
+// wordedRefusal is a refusal of which a replica has said more than its reason does.
+type wordedRefusal struct {
+	reason pb.Refusal
+	text   string
+}
+
+func (r *wordedRefusal) Error() string { return r.text }
+
+// troubleIn returns why a reply has no response.
+func troubleIn(reply *pb.Reply) error {
+	switch {
+	case reply.Failure != pb.Failure_FAILURE_REFUSED:
+		return errors.New(reply.Reason)
+	case reply.Reason == reply.Refusal.Error():
+		return reply.Refusal.Known()
+	}
+	return &wordedRefusal{reply.Refusal.Known(), reply.Reason}
+}
 
 // replicaError says where a trouble was met.
 type replicaError struct {

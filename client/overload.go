@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 )
@@ -9,6 +10,54 @@ import (
 // A fleet is separate processes, so no limit on one client's calls bounds its retries. But if each client
 // repeats only one call for every ten that are answered, an overloaded group gets at most a tenth more.
 const spareRetries, answersPerRetry = 3, 10
+
+// mostOwed keeps a long backlog from costing the next overload its retries.
+const mostOwed = 30 * answersPerRetry
+
+// A ration decides when the calls that an overload has refused are sent again. Those that it has no retry
+// for wait in the client, where they cost the group nothing, until the overload is over or their time is up.
+type ration struct {
+	// owed is the answers that have yet to pay for retries.
+	owed int
+	// passes are the retries that answers have allowed since the overload seemed over. They too are paid for, in case it was not.
+	passes int
+	// From calmAt the overload counts as over, unless another call is refused first. Until a call
+	// has been answered that is only a guess, which one call tries, and the next no sooner than probeAt.
+	calmAt, probeAt time.Time
+}
+
+// An overload counts as over after so long with no refusal, and up to a second more. A shorter gap would often come by chance.
+const quiet = 3 * time.Second
+
+// refused is told of a call that can wait only so long for the overload to count as over.
+func (r *ration) refused(now time.Time, spare time.Duration) {
+	r.passes = 0
+	if at := now.Add(min(quiet+rand.N(time.Second), spare)); at.After(r.calmAt) {
+		r.calmAt, r.probeAt = at, at
+	}
+}
+
+// answered earns a tenth of a retry. After the overload it also lets two calls out, so the backlog leaves at a rate that doubles with each round trip.
+func (r *ration) answered(now time.Time, backlog int) {
+	if r.owed = max(r.owed-1, 0); !now.Before(r.calmAt) {
+		r.passes = min(r.passes+2, backlog)
+	}
+}
+
+// take reports whether a call may be sent again, which it then counts.
+func (r *ration) take(now time.Time) bool {
+	switch {
+	case r.passes > 0:
+		r.passes--
+	case r.owed <= (spareRetries-1)*answersPerRetry:
+	case !now.Before(r.probeAt):
+		r.probeAt = now.Add(lately)
+	default:
+		return false
+	}
+	r.owed = min(r.owed+answersPerRetry, mostOwed)
+	return true
+}
 
 // insistent marks the context of a call that would lose a place in a queue by failing.
 type insistent struct{}
@@ -52,7 +101,7 @@ func (c *Client) stopDialling(now time.Time) {
 	}
 }
 
-// overloaded handles a refusal by a replica whose overload has lasted. Another replica would be no better.
+// overloaded handles a refusal whose advice is [pb.RetryLater]. Another replica would be no better.
 func (c *Client) overloaded(a *attempt, trouble error, now time.Time) {
 	call := a.call
 	a.connection.overloaded = now
@@ -69,11 +118,45 @@ func (c *Client) overloaded(a *attempt, trouble error, now time.Time) {
 	case c.config.Patient: // A restore ends if the group has no step of it for 20 s.
 		pause = backoff(call.overloads, 20*time.Millisecond, 250*time.Millisecond)
 	case !call.expendable:
-	case c.owedAnswers > (spareRetries-1)*answersPerRetry:
+	case c.calls.rationed >= maxRefused:
 		c.giveUp(call, overloadError{})
 		return
 	default:
-		c.owedAnswers += answersPerRetry
+		pause = c.putOff(call, pause, now)
 	}
 	call.retryAt = now.Add(pause)
+}
+
+// putOff has a call wait for its ration, and returns its pause. However short its time, that leaves it one more try.
+func (c *Client) putOff(call *call, pause time.Duration, now time.Time) time.Duration {
+	left := call.end().Sub(now)
+	if call.overloads == 1 {
+		call.margin = min(max(usualWaits*c.hedge.waits.usual, firstPatience), left/4)
+	}
+	c.calls.setRationed(call, true)
+	spare := left - 2*call.margin
+	if spare <= 0 {
+		spare = left // It has had that try.
+	}
+	c.ration.refused(now, spare)
+	return min(pause, spare)
+}
+
+// repeat sends a rationed call whose pause is over, if its turn has come.
+func (c *Client) repeat(call *call, now time.Time) {
+	switch {
+	case call.end().Sub(now) < call.margin: // To send a write now would only put its outcome in doubt.
+	case c.ration.take(now):
+		c.calls.setRationed(call, false)
+		c.dispatch(call, now)
+	default:
+		c.wakeBy(c.ration.probeAt)
+	}
+}
+
+// noteAnswer lets out the rationed calls that an answer has paid for.
+func (c *Client) noteAnswer(now time.Time) {
+	if c.ration.answered(now, c.calls.rationed); c.ration.passes > 0 {
+		c.wakeBy(now)
+	}
 }

@@ -1,7 +1,10 @@
 package client
 
 import (
+	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi/nativetest"
 )
 
+// The calls fall due whatever has become of the earlier ones, and the overload outlasts most of them.
 func TestAClientAddsLittleToAnOverload(t *testing.T) {
 	simulate(t, 9, func(t *testing.T, g *nativetest.Group) {
 		const calls = 300
@@ -20,22 +24,154 @@ func TestAClientAddsLittleToAnOverload(t *testing.T) {
 		do(t, c.Client, Add("n", 1))
 		g.Set(faults{Delay: ordinaryWait, Overload: 0.5})
 		dials, before, added := c.dials.Load(), g.Submitted(), 1
+		errs := make(chan error, calls)
 		for range calls {
-			if _, err := c.Do(t.Context(), Add("n", 1)); err == nil {
-				added++
-			} else if !errors.Is(err, ErrBusy) || !errors.Is(err, ErrUnavailable) {
-				t.Fatal(err)
-			}
+			go func() {
+				_, err := c.Do(t.Context(), Add("n", 1))
+				errs <- err
+			}()
 			time.Sleep(callPause)
 		}
 		if sent := g.Submitted() - before; sent <= calls || sent > calls*11/10+spareRetries || c.dials.Load() > dials {
 			t.Errorf("%d calls were sent %d times, and made %d connections", calls, sent, c.dials.Load()-dials)
+		}
+		for range calls {
+			if err := <-errs; err == nil {
+				added++
+			} else if reason, _ := RefusalOf(err); !errors.Is(err, ErrBusy) || !errors.Is(err, ErrUnavailable) || reason != backend.ErrOverloaded {
+				t.Fatal(err)
+			}
 		}
 		g.Set(faults{})
 		if total := do(t, c.Client, Add("n", 0)).Counter; total != int64(added) {
 			t.Errorf("%d adds succeeded, and made %d", added, total)
 		}
 	})
+}
+
+func TestACallerThatWaitsSendsLessInAnOverload(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, g *nativetest.Group) {
+		const calls = 300
+		c := settledController(t, g, ordinaryWait)
+		g.Set(faults{Delay: ordinaryWait, Overload: 0.5})
+		before, began := g.Submitted(), time.Now()
+		for range calls {
+			if _, err := c.Do(t.Context(), Get("n")); err != nil && !errors.Is(err, ErrBusy) {
+				t.Fatal(err)
+			}
+			time.Sleep(callPause)
+		}
+		if sent, calm := g.Submitted()-before, int64(time.Since(began)/(ordinaryWait+callPause)); sent > calm {
+			t.Errorf("it sent %d requests in the time in which it sends %d when calm", sent, calm)
+		}
+	})
+}
+
+func spendRetries(c *Client) {
+	c.mutex.Lock()
+	defer c.unlock()
+	c.ration.owed = spareRetries * answersPerRetry
+}
+
+// The client has no retry to spare, and makes no new call by which it could learn that the overload is over.
+func TestCallsOutlastAnOverloadThatEndsBeforeTheirDeadline(t *testing.T) {
+	for _, deadline := range []time.Duration{600 * time.Millisecond, 2 * time.Second, 5 * time.Second, 30 * time.Second} {
+		for _, lasts := range []time.Duration{deadline / 20, deadline / 3} {
+			for _, calls := range []int{1, 5, min(int(deadline/(20*time.Millisecond)), maxRefused)} {
+				if calls > 1 && deadline < time.Second {
+					continue // which leaves time for one round trip
+				}
+				simulate(t, 3, func(t *testing.T, g *nativetest.Group) {
+					c := settledController(t, g, ordinaryWait)
+					do(t, c.Client, Add("n", 0))
+					spendRetries(c.Client)
+					g.Set(faults{Overload: 1})
+					time.AfterFunc(lasts, func() { g.Set(faults{Delay: ordinaryWait}) })
+					ctx, cancel := context.WithTimeout(t.Context(), deadline)
+					defer cancel()
+					before, errs := g.Submitted(), start(ctx, c.Client, Add("n", 1), calls)
+					for range calls {
+						if err := <-errs; err != nil {
+							t.Fatalf("%d calls with %v, in an overload of %v: %v", calls, deadline, lasts, err)
+						}
+					}
+					if sent := g.Submitted() - before; sent > int64(2*calls+3) {
+						t.Errorf("%d calls with %v, in an overload of %v, were sent %d times", calls, deadline, lasts, sent)
+					}
+					wantValue(t, c.Client, "n", fmt.Sprint(calls))
+				})
+			}
+		}
+	}
+}
+
+func TestNoMoreThanAThousandCallsWaitForAnOverloadToEnd(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, g *nativetest.Group) {
+		c := settledController(t, g, ordinaryWait)
+		g.Set(faults{Overload: 1})
+		errs := start(t.Context(), c.Client, Get("k"), maxRefused+10)
+		if time.Sleep(10 * time.Millisecond); len(errs) != 10 {
+			t.Errorf("%d calls have ended", len(errs))
+		}
+		g.Set(faults{})
+		do(t, c.Client, Get("k")) // The backlog keeps no new call out.
+	})
+}
+
+// refuseNext has whichever replica gets the next write refuse it, and tells which replicas got writes, and when.
+func refuseNext(g *nativetest.Group, refusal error) <-chan arrival {
+	arrivals := make(chan arrival, 64)
+	var refused atomic.Bool
+	for _, r := range g.Replicas {
+		r.Set(faults{Instead: backendtest.Overloaded{Backend: g.Backend, Rule: func(request backend.Request) error {
+			if request.ReadOnly {
+				return nil
+			} else if arrivals <- (arrival{r, time.Now()}); refused.Swap(true) {
+				return nil
+			}
+			return refusal
+		}}})
+	}
+	return arrivals
+}
+
+type arrival struct {
+	replica *nativetest.Replica
+	at      time.Time
+}
+
+func TestEveryRefusalIsRepeatedAsItsAdviceSays(t *testing.T) {
+	for reason := range pb.Refusals {
+		for _, refusal := range []error{reason, backend.Refuse(reason, errors.New("in other words"))} {
+			simulate(t, 3, func(t *testing.T, g *nativetest.Group) {
+				c := connect(t, g)
+				do(t, c, Add("n", 1))
+				arrivals := refuseNext(g, refusal)
+				if total := do(t, c, Add("n", 1)).Counter; total != 2 || len(arrivals) != 2 {
+					t.Fatalf("%s: %d requests made a total of %d", reason.Label(), len(arrivals), total)
+				}
+				first, second, did := <-arrivals, <-arrivals, pb.RetrySoon
+				if second.replica != first.replica {
+					did = pb.RetryElsewhere
+				} else if second.at.Sub(first.at) > 100*time.Millisecond {
+					did = pb.RetryLater
+				}
+				if did != reason.Retry() {
+					t.Errorf("%s was repeated %v, want %v", reason.Label(), did, reason.Retry())
+				}
+
+				g.Set(faults{Instead: backendtest.Overloaded{Backend: g.Backend, Rule: backendtest.OnlyRenewals(refusal)}})
+				began := time.Now()
+				_, err := c.Do(t.Context(), Get("n"))
+				if last, refused := RefusalOf(err); !refused || last != reason || !errors.Is(err, ErrUnavailable) || !strings.Contains(err.Error(), refusal.Error()) {
+					t.Errorf("%s became %s: %v", reason.Label(), last.Label(), err)
+				}
+				if took := time.Since(began); took < c.config.Timeout {
+					t.Errorf("%s was given up after %v", reason.Label(), took)
+				}
+			})
+		}
+	}
 }
 
 func TestLateCallsMakeFewConnectionsWhileHomeIsAtWork(t *testing.T) {
@@ -94,9 +230,7 @@ func TestALeaseAndAPlaceInAQueueOutlastAnOverload(t *testing.T) {
 		}
 
 		g.Set(faults{Overload: 1})
-		if _, err := waiter.Get(t.Context(), "k"); !errors.Is(err, ErrBusy) { // which leaves it no retry to spare
-			t.Fatal(err)
-		}
+		spendRetries(waiter)
 		revoke := &pb.Request{Op: &pb.Request_LeaseRevoke{LeaseRevoke: &pb.LeaseRevokeRequest{Id: int64(held.lease.id)}}}
 		if _, err := backend.Ask(t.Context(), g.Backend, revoke); err != nil {
 			t.Fatal(err)

@@ -72,22 +72,29 @@ func TestRepliesThatCannotBeTaken(t *testing.T) {
 	})
 }
 
-// Three retries are to spare at first, and ten answers earn another.
-func TestFewCallsAreRepeatedInAnOverload(t *testing.T) {
+// Three retries are to spare at first, and ten answers earn another. Any other waits for seconds.
+func TestFewCallsAreRepeatedSoonInAnOverload(t *testing.T) {
 	t.Parallel()
 	const busy, found = `503 "error":"busy"`, `200 "epoch":"1","index":"9","found":true,"key":"k","modified":"2","value":`
 	scripted(t, map[string][]string{
-		"get": slices.Concat(slices.Repeat([]string{busy, found + `"retried"`}, 3), []string{busy},
-			slices.Repeat([]string{found + `"calm"`}, 10), []string{busy, found + `"earned"`}),
+		"get": slices.Concat(slices.Repeat([]string{busy, found + `"retried"`}, 3), []string{busy, found + `"waited"`},
+			slices.Repeat([]string{found + `"calm"`}, 10), []string{busy, found + `"earned"`, busy, found + `"waited"`}),
 	}, func(c *driver) {
+		waits := func() {
+			began := time.Now()
+			if c.want("get k", "waited"); time.Since(began) < 1400*time.Millisecond {
+				t.Errorf("a call with no retry to spare was repeated after %v", time.Since(began))
+			}
+		}
 		for range 3 {
 			c.want("get k", "retried")
 		}
-		c.want("get k", "unavailable")
+		waits()
 		for range 10 {
 			c.want("get k", "calm")
 		}
 		c.want("get k", "earned")
+		waits()
 	})
 }
 
@@ -171,10 +178,9 @@ func TestAFollowerBacksOffWhenItsReadsAreRefused(t *testing.T) {
 		began := time.Now()
 		c.want("follow k file", "ok")
 		c.hears("value missing")
-		// The first read has three retries, and the next two have none. The pauses after them are at least 1, 2 and 4 s,
-		// from the start of each. The retries take under 4 s.
+		// The read has three retries to spare, which take under 4 s. The next three pauses are at least 1.5, 3 and 4 s.
 		if took := time.Since(began); took < 7*time.Second {
-			t.Errorf("four reads took %v", took)
+			t.Errorf("seven tries took %v", took)
 		}
 	})
 }

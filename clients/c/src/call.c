@@ -54,6 +54,7 @@ void khi_start(struct call *call, kh_client *client, const char *name, cJSON *re
                int64_t timeout) {
     *call = (struct call){.state = RUNNING, .client = client, .name = name, .request = request, .kind = kind};
     call->deadline = kind == STREAM || kind == PROBE ? KH_FOREVER : khi_now() + timeout;
+    call->began = khi_now();
     call->silences = client->silences;
     strcpy(call->outcome.message, "timed out");
     call->next = client->calls;
@@ -119,8 +120,7 @@ static void fail_attempt(struct call *call, enum failure failure, const char *ca
     bool writes = call->kind == NUMBERED_WRITE || call->kind == PLAIN_WRITE;
     if ((failure == LOST || failure == SILENT) && call->attempt.sent && writes)
         call->in_doubt = true;
-    if ((call->in_doubt && call->kind == PLAIN_WRITE) ||
-        (failure == BUSY && call->state == RUNNING && !khi_may_repeat(call)))
+    if (call->in_doubt && call->kind == PLAIN_WRITE)
         khi_give_up(call, "", call->outcome.message);
 }
 
@@ -326,7 +326,8 @@ static void take_reply(struct call *call) {
         return;
     }
     if (declined(reply)) {
-        fail_attempt(call, khi_is(reply, "error", "busy") ? BUSY : DECLINED, message);
+        bool soon = khi_is(reply, "retry", "soon");
+        fail_attempt(call, khi_is(reply, "error", "busy") ? BUSY : soon ? CROWDED : DECLINED, message);
         return;
     }
     long connections_made = 0;

@@ -206,7 +206,7 @@ static void take_reply(kh_follower *follower, struct call *call) {
     else
         take_epochs(follower, call->reply);
     follower->failures = call->outcome.status == KH_UNAVAILABLE ? khi_min(follower->failures + 1, DOUBLINGS) : 0;
-    if (follower->failures > 0) { /* A call that has used up its time has waited enough. A refused one has not. */
+    if (follower->failures > 0) { /* A call that has used up its time has waited enough, unless that was short. */
         int64_t half = 500 << follower->failures;
         follower->read_at = khi_min(follower->read_at, follower->began + half + rand_r(&client->seed) % half);
     }

@@ -36,7 +36,8 @@ enum failure {
     SILENT,   /* The same, after a timeout. */
     UNSENT,   /* It cannot have had all of it. */
     DECLINED, /* It did not run it, and never will. */
-    BUSY,     /* Nor would another. */
+    CROWDED,  /* The same, for want of room just then. The others probably have none either. */
+    BUSY,     /* The same, and that has lasted. */
     /* It will not deal with this client. If most say so, that is the group's refusal. */
     CERTIFICATE,
     REVOKED,
@@ -84,11 +85,12 @@ struct call {
     /* A call that stays is only marked overdue where another would move on. Its owner then starts a second. */
     bool stays, overdue;
     size_t failures, silences;
+    size_t pauses, waits;    /* at a replica that was CROWDED; and in an overload, with no retry to spare */
     enum failure failure;    /* the latest */
     bool *refusers;          /* by endpoint, or NULL */
     int64_t shut_out_since;  /* by most of them, or zero */
     struct outcome shut_out; /* in their latest words */
-    int64_t deadline, retry_at;
+    int64_t began, deadline, retry_at;
     struct attempt attempt;
     struct outcome outcome;
 };
@@ -196,8 +198,6 @@ __attribute__((format(printf, 4, 5))) kh_status khi_fail(struct outcome *outcome
 int64_t khi_patience(const struct call *call, int64_t at_first);
 /* Give the wait only if it was for the path and the group alone, and else -1. */
 void khi_answered(struct call *call, int64_t waited);
-/* Whether a call that was refused as busy may be sent again, which this then counts. */
-bool khi_may_repeat(struct call *call);
 /* Returns whether a refusal by most endpoints has now lasted. */
 bool khi_move_on(struct call *call, size_t endpoint, enum failure failure);
 

@@ -167,7 +167,7 @@ class Follower(Inheritable):
                 if self._open:
                     log.warning("following %r: %s", self._key, error)
                 if isinstance(error, Unavailable):
-                    # A call that has used up its time has waited enough. One that an overload has refused has not.
+                    # A call that has used up its time has waited enough, unless that was short.
                     failures = min(failures + 1, DOUBLINGS)
                     pause = began + min(2**failures * random.uniform(0.5, 1), self._refresh) - now()
             wait(self._due, pause)

@@ -12,6 +12,9 @@ if TYPE_CHECKING:
     from ._transport import Transport
 
 LASTING = 10  # seconds, in which a certificate may be renewed
+STAY = 0.7  # seconds for which a call stays with a replica that has no room, since to leave costs the group a handshake
+SHORTEST_PAUSE = 0.03
+LAST_REPEAT = 0.5  # seconds that a refused call needs for another try, besides the usual wait
 
 
 class Damaged(Exception):
@@ -26,7 +29,11 @@ class Declined(Exception):
     """A replica did not run the request, and never will."""
 
 
-class Busy(Declined):
+class Crowded(Declined):
+    """A replica had no room just then. The others probably have none either."""
+
+
+class Busy(Crowded):
     """The group is overloaded, so another replica would be no better."""
 
 
@@ -56,7 +63,7 @@ class Pace:
         self._last = math.inf
 
     def may_repeat(self) -> bool:
-        """Whether a call that was refused as busy may be sent again, which this then counts."""
+        """Whether a call that was refused as busy may be sent again soon, which this then counts."""
         if self.owed_answers > (SPARE_RETRIES - 1) * ANSWERS_PER_RETRY:
             return False
         self.owed_answers += ANSWERS_PER_RETRY
@@ -67,12 +74,17 @@ class Pace:
         self.usual, self._last = waited if at_once else min(waited, self._last), waited
 
 
+def _backoff(failures: int) -> float:
+    return random.uniform(SHORTEST_PAUSE, 2 * SHORTEST_PAUSE) * (1 << min(failures, 4))
+
+
 class Route:
     """Takes one call or watch round the replicas, more patiently each time round."""
 
     def __init__(self, transport: "Transport") -> None:
         self._transport = transport
-        self._failures = 0
+        self._failures = self._pauses = self._waits = 0
+        self._began = now()
         self._silences = transport.pace.silences
         self._refusers: set[str] = set()
         self._shut_out_since = math.inf
@@ -105,25 +117,39 @@ class Route:
         if waited is not None:
             self._transport.pace.learn(waited, at_once=self._silences >= self._majority)
         self._transport.pace.owed_answers = max(self._transport.pace.owed_answers - 1, 0)
-        self._failures = self._silences = self._transport.pace.silences = 0
+        self._failures = self._pauses = self._silences = self._transport.pace.silences = 0
         self._refusers, self._shut_out_since, self.refusal = set(), math.inf, None
 
-    def failed(self, address: str, trouble: Exception, longest_pause: float = math.inf) -> None:
+    def failed(self, address: str, trouble: Exception, left: float = math.inf, *, rationed: bool = False) -> None:
+        """Move on or pause, as the trouble calls for. An overload lets only few rationed calls be repeated soon."""
         self.cause = f"{address}: {trouble}"
         self._count_refusers(address, trouble)
         if isinstance(trouble, TimeoutError):
             self._silences = self._transport.pace.silences = self._silences + 1
-        rounds = self._rounds
+        rounds, pause = self._rounds, 0.0
         if isinstance(trouble, Busy):
             self._failures += len(self._transport.addresses)
+            pause = self._pause_in_overload(rounds, left, rationed=rationed)
+        elif isinstance(trouble, Crowded) and now() - self._began < STAY:
+            pause, self._pauses = _backoff(self._pauses), self._pauses + 1
         else:
             self._failures += 1
             self._transport.leave(address)
-        if self._rounds > rounds:
-            pause = random.uniform(0.03, 0.06) * (1 << min(rounds, 4))
-            if isinstance(trouble, Busy):  # A lease's renewal must have several more tries.
-                pause = min(4 * pause, max(longest_pause / 4, 0.05))
-            wait(self._transport.closed, min(pause, longest_pause))
+            pause = _backoff(rounds) if self._rounds > rounds else 0
+        if pause > 0:
+            wait(self._transport.closed, min(pause, left))
+
+    def _pause_in_overload(self, rounds: int, left: float, *, rationed: bool) -> float:
+        if not rationed:  # A lease's renewal must have several more tries.
+            return min(4 * _backoff(rounds), max(left / 4, 0.05))
+        # The last try leaves time for its answer. A later one would only put a write's outcome in doubt.
+        spare = left - min(LAST_REPEAT + self._transport.pace.usual, (now() - self._began + left) / 2)
+        if spare < SHORTEST_PAUSE:
+            return left
+        if self._transport.pace.may_repeat():
+            return min(4 * _backoff(rounds), spare)
+        self._waits += 1
+        return min(random.uniform(0.5, 1) * min(1.5 * (1 << self._waits), 8), spare)
 
     def _count_refusers(self, address: str, trouble: Exception) -> None:
         if isinstance(trouble, ShutOut):

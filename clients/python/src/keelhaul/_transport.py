@@ -26,7 +26,7 @@ from ._departures import Departure, TimelyResponse, drop_unsent
 from ._endpoints import Answer, Census, addresses_of, group_of
 from ._errors import Refused, Unavailable, UnknownOutcome
 from ._roster import Roster
-from ._route import TROUBLES, Busy, Damaged, Declined, Overdue, Pace, Route, ShutOut
+from ._route import TROUBLES, Busy, Crowded, Damaged, Declined, Overdue, Pace, Route, ShutOut
 from ._tls import Credentials, SecureConnection, explained
 from ._values import Json, Stamp, stamp_field, stamp_of
 
@@ -42,9 +42,9 @@ LAST_EPOCH = (1 << 63) - 1
 BASE64 = re.compile(r"[A-Za-z0-9+/=]+")  # A seal with other bytes could spoil every request that shows it.
 
 
-# A reply is judged by its error, since no checksum covers its status. Only damage can make a path or a method wrong.
-# No overload ends these calls.
+# An overload does not ration the repeats of these calls.
 INSISTENT_CALLS = ("lease/renew", "lease/revoke", "lock")
+# A reply is judged by its error, since no checksum covers its status. Only damage can make a path or a method wrong.
 DECLINING_ERRORS = ("unavailable", "behind", "busy", "no_such_call", "not_post")
 DOUBTFUL_ERRORS = ("unknown", "internal")
 
@@ -218,13 +218,12 @@ class Transport(Inheritable):
                 if connection and late and sent and isinstance(trouble, Overdue):
                     start(self._await_late, late, address, connection, request, began, sent)
                 elif connection:
-                    self._release(address, connection, sound=isinstance(trouble, Busy))
+                    self._release(address, connection, sound=isinstance(trouble, Crowded))
                 in_doubt |= sent is not None and kind is not Kind.HARMLESS and not isinstance(trouble, Declined)
-                spent = isinstance(trouble, Busy) and name not in INSISTENT_CALLS and not self.pace.may_repeat()
                 if isinstance(trouble, TimeoutError):
                     self._met_silence(address, began)
-                route.failed(address, trouble, 0 if spent else deadline - now())
-                if spent or (in_doubt and kind is Kind.PLAIN_WRITE):
+                route.failed(address, trouble, deadline - now(), rationed=name not in INSISTENT_CALLS)
+                if in_doubt and kind is Kind.PLAIN_WRITE:
                     break
                 continue
             self._release(address, connection, sound=True)
@@ -391,7 +390,8 @@ class Transport(Inheritable):
         if reply.get("error") == "other_group":
             raise ShutOut("other_group", "it belongs to another group than this client")
         if reply.get("error") in DECLINING_ERRORS or reply.get("field") == "Content-Digest":
-            raise (Busy if reply["error"] == "busy" else Declined)(refusal_of(reply))
+            declined = Busy if reply["error"] == "busy" else Crowded if reply.get("retry") == "soon" else Declined
+            raise declined(refusal_of(reply))
         if reply.get("error") == "revoked" and request.on_old_connection:  # A new one may show a renewed certificate.
             raise Declined(refusal_of(reply))
         if reply.get("error") in DOUBTFUL_ERRORS:
