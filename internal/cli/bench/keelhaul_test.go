@@ -5,6 +5,10 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/cli/bench/rawgrpc"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend/backendtest"
 	"github.com/keelhaul/keelhaul/internal/frontend/etcdapi"
@@ -53,6 +57,20 @@ func serveKeelhaul(t *testing.T, group backend.Backend) (address string) {
 
 // The client port needs real sockets, and so real time. But an open loop that does not give up
 // sends the same number of requests on any machine, and the faults go by that number.
+func TestFailuresAreFiledByTheirReason(t *testing.T) {
+	var reason atomic.Int32
+	address := serveKeelhaul(t, backendtest.Overloaded{Backend: newGroup(t), Rule: func(backend.Request) error { return pb.Refusal(reason.Load()) }})
+	conn := rawgrpc.New(address, nil)
+	defer conn.Close()
+	for want := range pb.Refusals {
+		reason.Store(int32(want))
+		err := conn.Invoke(t.Context(), etcdserverpb.KV_Put_FullMethodName, &etcdserverpb.PutRequest{Key: []byte("k")}, new(etcdserverpb.PutResponse))
+		if kind := failureKind(err); kind != "refused: "+want.Label() || overloaded(err) != backend.Lasts(want) || retriable(err) == backend.Lasts(want) {
+			t.Errorf("%s is filed as %q: %v", want.Label(), kind, err)
+		}
+	}
+}
+
 func TestBothAPIsOfKeelhaul(t *testing.T) {
 	for _, api := range []string{"etcd", "clientv3", "keelhaul"} {
 		load := "--api " + api + " --rate 500 --watches 8 --give-up-after 2m "

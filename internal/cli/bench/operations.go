@@ -10,7 +10,9 @@ import (
 
 	"google.golang.org/grpc/status"
 
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/cli/bench/rawgrpc"
 )
 
 // lease is one controller's lease.
@@ -55,7 +57,7 @@ func (r *region) count(op operation, due time.Duration, got answer, err error) {
 	switch {
 	case errors.Is(err, errWrong):
 		r.abort(err)
-	case now-due >= r.GiveUpAfter:
+	case now-due >= r.GiveUpAfter && refusalKind(err) == "":
 		r.tally.failed(op, due, "timed out")
 	case err != nil:
 		r.tally.failed(op, due, failureKind(err))
@@ -68,7 +70,30 @@ func (r *region) count(op operation, due time.Duration, got answer, err error) {
 	}
 }
 
+// refusedKinds has the kind of failure for each reason.
+var refusedKinds = func() (kinds [pb.Refusals]string) {
+	for reason := range pb.Refusals {
+		kinds[reason] = "refused: " + reason.Label()
+	}
+	return kinds
+}()
+
+// refusalKind names the last refusal of a call that has changed nothing. It is empty if the call had none, or its API does not say.
+func refusalKind(err error) string {
+	reason, refused := client.RefusalOf(err)
+	if named, ok := errors.AsType[*rawgrpc.Refused](err); ok {
+		reason, refused = named.Reason, true
+	}
+	if _, unknown := errors.AsType[*client.UnknownOutcomeError](err); unknown || !refused {
+		return ""
+	}
+	return refusedKinds[reason]
+}
+
 func failureKind(err error) string {
+	if kind := refusalKind(err); kind != "" {
+		return kind
+	}
 	for _, kind := range []error{errLeaseExpired, client.ErrBusy, client.ErrUnavailable, client.ErrNoSpace} {
 		if errors.Is(err, kind) {
 			return kind.Error()

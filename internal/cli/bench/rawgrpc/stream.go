@@ -12,6 +12,8 @@ import (
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -154,7 +156,7 @@ func (s *Stream) onData(data []byte) {
 }
 
 func statusOf(trailers []hpack.HeaderField) error {
-	code, message := codes.Unavailable, "the call ended without a status"
+	code, message, reason := codes.Unavailable, "the call ended without a status", ""
 	for _, field := range trailers {
 		switch field.Name {
 		case "grpc-status":
@@ -163,10 +165,12 @@ func statusOf(trailers []hpack.HeaderField) error {
 			}
 		case "grpc-message":
 			message, _ = url.PathUnescape(field.Value)
+		case pb.RefusalTrailer:
+			reason = field.Value
 		}
 	}
 	if code == codes.OK {
 		return nil
 	}
-	return status.Error(code, message)
+	return withReason(status.Error(code, message), reason)
 }
