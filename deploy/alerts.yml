@@ -186,6 +186,9 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.job }} refuses or fails {{ $value | humanizePercentage }} of requests."
+          description: >-
+            {{ with printf "topk(1, sum by (reason) (rate(keelhaul_refusals_total{job=%q}[5m])) > 0)" $labels.job | query }}The
+            commonest refusal is {{ . | first | label "reason" }}. See REFUSALS.md.{{ else }}None was refused.{{ end }}
 
       - alert: KeelhaulNearQuota
         expr: max by (job) (keelhaul_data_bytes) > 0.8 * min by (job) (keelhaul_quota_bytes)

@@ -284,6 +284,23 @@ tests:
           - { labels: '{alertname="KeelhaulCertificatesExpiring", job="near"}', value: 1 }
           - { labels: '{alertname="KeelhaulExpiredCertificateRefused", job="past"}', value: 1 }
 
+  - name: failing requests name the commonest refusal
+    interval: 1m
+    input_series:
+      - { series: 'keelhaul_requests_total{job="north", outcome="answered"}', values: 0+50x20 }
+      - { series: 'keelhaul_requests_total{job="north", outcome="refused"}', values: 0+50x20 }
+      - { series: 'keelhaul_refusals_total{job="north", reason="cold"}', values: 0+40x20 }
+      - { series: 'keelhaul_refusals_total{job="north", reason="overloaded"}', values: 0+10x20 }
+      - { series: 'keelhaul_refusals_total{job="south", reason="damaged"}', values: 0+90x20 }
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: KeelhaulRequestsFailing
+        exp_alerts:
+          - exp_labels: { job: north, severity: ticket }
+            exp_annotations:
+              summary: north refuses or fails 50% of requests.
+              description: The commonest refusal is cold. See REFUSALS.md.
+
   - name: a gateway that fails raises a ticket, only all of a job's page, and none counts as a replica
     interval: 1m
     input_series:

@@ -239,6 +239,8 @@ type Detail struct {
 	Unanswered float64      `json:"unanswered"`
 	Waits      [][2]float64 `json:"waits"`
 	Events     []Event      `json:"events"`
+	// Refusals counts likewise, by reason. It lacks those that have not come up.
+	Refusals map[string]uint64 `json:"refusals"`
 }
 
 func (s *server) detail() *Detail {
@@ -249,6 +251,7 @@ func (s *server) detail() *Detail {
 		Keys: s.metrics.state.keys.Load(), Leases: s.metrics.state.leases.Load(), Connections: int(s.access.Held().Connections),
 		Answered: worker.CountOf(m.Answered), Unanswered: worker.CountOf(m.Refused) + worker.CountOf(m.Failed), Events: events,
 	}
+	detail.Refusals = s.access.Refusals()
 	for _, bucket := range worker.ReadMetric(m.Waits).GetHistogram().GetBucket() {
 		detail.Waits = append(detail.Waits, [2]float64{bucket.GetUpperBound(), float64(bucket.GetCumulativeCount())})
 	}

@@ -15,3 +15,14 @@ func (c *Caller) CountRefusal(err error) {
 
 // Refused returns how many calls have been refused for a reason.
 func (ctl *Controller) Refused(reason pb.Refusal) uint64 { return ctl.refused[reason.Known()].Load() }
+
+// Refusals has each count that is not zero, by its reason's label.
+func (ctl *Controller) Refusals() map[string]uint64 {
+	counts := map[string]uint64{}
+	for reason := range pb.Refusals {
+		if count := ctl.Refused(reason); count > 0 {
+			counts[reason.Label()] = count
+		}
+	}
+	return counts
+}

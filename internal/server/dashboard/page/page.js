@@ -82,18 +82,22 @@ function showVerdict(tone, headline, explanation, ...rest) {
 
 // sample adds up what each replica has counted since the last look.
 function sample(heard) {
-  const sum = { rate: 0, unanswered: 0 }, waits = new Map();
+  const sum = { rate: 0, unanswered: 0 }, waits = new Map(), refusals = new Map();
   for (const now of heard) {
     const then = earlier.get(now.name), seconds = then && (Date.parse(now.time) - Date.parse(then.time)) / 1000;
     if (seconds === 0) return; // the same answer again
     if (!(seconds > 0) || now.answered < then.answered) continue; // it restarted
     sum.rate += (now.answered - then.answered) / seconds;
     sum.unanswered += Math.max(now.unanswered - then.unanswered, 0) / seconds;
+    for (const [reason, count] of Object.entries(now.refusals ?? {})) {
+      refusals.set(reason, (refusals.get(reason) ?? 0) + count - (then.refusals?.[reason] ?? 0));
+    }
     now.waits.forEach(([bound, count], i) => waits.set(bound, (waits.get(bound) ?? 0) + count - then.waits[i][1]));
   }
   const total = Math.max(...waits.values());
   const within = share => total > 0 ? [...waits].find(([, count]) => count >= share * total)[0] : undefined;
-  if (waits.size) samples.push({ ...sum, median: within(0.5), tail: within(0.99) });
+  const reason = [...refusals].filter(([, count]) => count > 0).sort((a, b) => b[1] - a[1])[0]?.[0];
+  if (waits.size) samples.push({ ...sum, reason, median: within(0.5), tail: within(0.99) });
   samples.splice(0, samples.length - keptSamples);
   earlier = new Map(heard.map(s => [s.name, s]));
 }
@@ -115,7 +119,7 @@ function showFigures(head) {
   show("figures",
     figure("Leader", head.leader || "none", figure("State, with its history", bytes(head.state_bytes), small(`${plural(head.keys, "key")}, ${plural(head.leases, "lease")}`))),
     figure(head.roll_call ? "Epoch, from a roll call" : "Epoch", `${head.epoch}`, small(head.epoch > 1 && `since ${date(opened(head.epoch))}`), figure("Index", `${head.index}`)),
-    figure("Requests a second", now.rate === undefined ? "–" : number(now.rate), small(`${number(now.unanswered ?? 0)} refused or failed`), chart("rate")),
+    figure("Requests a second", now.rate === undefined ? "–" : number(now.rate), small(`${number(now.unanswered ?? 0)} refused or failed${now.reason ? `; most often ${now.reason}` : ""}`), chart("rate")),
     figure("99% of batches wait under", now.tail ? wait(now.tail) : "–", small(now.median ? `half under ${wait(now.median)}` : "none to time"), chart("tail")));
 }
 
