@@ -5,3 +5,5 @@
 **The question.** At `bebeb338`, on separate cheap machines whose program is not pinned, where does the time of `grid` go when calm and after a power cut, on young files and on aged ones?
 One machine cannot say: it keeps unsynced writes in a power cut, shares one disk, and has served this load without a refusal where separate machines did not.
 The least that answers it is nine replicas of three cores, and six machines of four for the load.
+
+**The second question.** At which stages does a calm batch wait there, and what holds up a wave of 90,000 controllers when four replicas die? The same machines answer both.
