@@ -132,6 +132,8 @@ below](#terms) at hand. Then, for the main ideas in half an hour:
 | [A quiet group makes no claims for leases that are renewed on time](storage/a-quiet-group-makes-no-claims.md) | Slower claims could not reach the aim. Three other things went by claims, and would have stood still. |
 | [Files out of reach are a machine that is off](storage/files-out-of-reach-are-a-machine-that-is-off.md) | Serving below a missing mount caused four bugs, and is withdrawn. A process keeps its directories, and another volume means a boot. |
 | [The group's stamps order a mirror's cuts, and a clock only labels them](storage/stamps-order-a-mirrors-cuts.md) | One machine's clock, and numbers that were unique on one disk, decided which cut a restore took and which files were dropped. |
+| [A cold key holds up only its own request](storage/a-cold-key-holds-up-only-its-own-request.md) | After a power cut of nine cheap machines under `grid` at 2 GB, half of the load still failed two minutes later, though a disk reads the whole state in one. |
+| [Leases wait for whoever is turned away, in a fleet of any size and under any name](storage/wait-for-whoever-is-turned-away.md) | Time stood still only if 100 names were overdue. |
 
 ## Healing
 
@@ -282,6 +284,7 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [A straggler's successor is chosen by a longer record, and may give way at once](speed/choose-a-successor-by-its-record.md) | A lossy link is prompt most of the time. Three other remedies were not kept. |
 | [A connection that loses packets asks for BBR and for quick resends](speed/a-lossy-connection-asks-for-bbr.md) | BBR alone is not enough. |
 | [A mirror's pieces fit its link](speed/a-mirrors-pieces-fit-its-link.md) | With pieces of 1 MiB and one call in flight, a long round trip left a busy group's mirror with no cut, and a thin link left it with no base. |
+| [A wave of reconnects gets the processor](speed/a-wave-gets-the-processor.md) | With 90,000 controllers and no gateway, four replicas were killed. |
 
 ## Testing and measuring
 
