@@ -50,13 +50,15 @@ func (f *feed) advance(to *lane.Lane, caller *access.Caller, now time.Time) (urg
 	}
 	urgent, err := f.sift(caller)
 	f.due = len(f.barriers)
-	switch {
+	switch changes := (&pb.Downward{Changes: f.pieces}); {
 	case err != nil || !f.events && len(f.pieces) <= 1:
 	case f.behind && to.Serves(ownClient): // It is reading history, and the next gap would make it read these again.
 		f.skip()
 		urgent = false
+	case to.Passes(feedClient, changes.SizeVT(), now):
+		f.behind = false
 	default:
-		parcel, _ := (&pb.Downward{Changes: f.pieces}).MarshalVT() // the type cannot fail
+		parcel, _ := changes.MarshalVT() // the type cannot fail
 		to.Send(lane.Changes, feedClient, parcel, now)
 		f.pieces, f.size, f.behind = nil, len(parcel), false
 		return false, nil
