@@ -157,7 +157,8 @@ func seatsAhead(env *environment, peers *peerTable, mark *markState, leader *lea
 	if warm := warmPeers(env, peers, own); warm != 0 {
 		return warm
 	}
-	return peers.majorityAt(env, own.State.Position+uint64(env.Window/2)+1)
+	// A peer that only lags less would hold the requests up too.
+	return peers.majorityAt(env, max(own.State.Position+uint64(env.Window/2)+1, peers.reached(env)))
 }
 
 // restoring goes by the latest state among this replica's and the willing peers'. A replica that is behind

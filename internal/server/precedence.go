@@ -8,8 +8,8 @@ import (
 const (
 	// longestDeference is how long the checkpointer waits for the state machine before each step, which takes a few milliseconds.
 	longestDeference = 20 * time.Millisecond
-	// A process is starved if the node gets its ticks later than starvedLateness, on average.
-	starvedLateness = 8 * time.Millisecond
+	// A process is starved if the node gets its ticks later than starvedLateness, on average. A cheap machine that is only busy has 5 to 10 ms.
+	starvedLateness = 20 * time.Millisecond
 	// After each shortestSpell of work a starved state machine rests restRatio times as long, but for longestRest at most.
 	shortestSpell, restRatio, longestRest = 2 * time.Millisecond, 4, 200 * time.Millisecond
 )

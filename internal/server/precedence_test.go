@@ -36,10 +36,10 @@ func TestStateMachineRestsOnlyIfStarvedAndBypassed(t *testing.T) {
 			late, work, rest time.Duration
 			bypassed         bool
 		}{
-			{3 * ms, 5 * ms, 0, true},
-			{20 * ms, 5 * ms, 0, false},
-			{20 * ms, 5 * ms, 20 * ms, true},
-			{20 * ms, ms / 2, 2 * ms, true},
+			{12 * ms, 5 * ms, 0, true},
+			{30 * ms, 5 * ms, 0, false},
+			{30 * ms, 5 * ms, 20 * ms, true},
+			{30 * ms, ms / 2, 2 * ms, true},
 			{time.Hour, time.Second, longestRest, true},
 			{0, 5 * ms, 0, true},
 		} {

@@ -97,6 +97,26 @@ func TestReplicaThatAppliesSlowlyNamesThePeersInFront(t *testing.T) {
 	})
 }
 
+// A batch is forwarded only once, so it would wait for as long as the replica that takes it is behind.
+func TestReplicaThatLagsDoesNotNameOneThatLagsLess(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		cast, named := g.Cast(), 0
+		less, more := cast[7], cast[8]
+		g.KeepWriting()
+		less.toil.apply, more.toil.apply = 40*time.Millisecond, 400*time.Millisecond
+		for range 100 {
+			g.Run(10 * time.Millisecond)
+			view := more.view()
+			if lags := less.view().Signed+4 < view.Reached; lags && view.Ahead != 0 {
+				named++
+				g.Demand(!view.Ahead.Has(less.seat), "%v names %v", more, view.Ahead)
+			}
+		}
+		g.Demand(named > 0, "it named nobody")
+		less.toil.apply, more.toil.apply = 0, 0
+	})
+}
+
 // The dead were near, but that makes no stragglers of the living.
 func TestMajorityThatIsFarApartHasNoStragglers(t *testing.T) {
 	tell(t, Options{Replicas: 5}, func(g *stage) {
