@@ -18,7 +18,7 @@ type Reach struct {
 	Writes bool
 }
 
-// HistoryBounds returns where history lies in the store. Entries trim it from its start.
+// HistoryBounds returns where history lies in the store. Entries trim it from its start, and few requests read it.
 func HistoryBounds() (from, to []byte) { return pages.all().from, pages.all().to }
 
 // ReachOf returns the reach of a wrapped request.

@@ -36,11 +36,9 @@ type coldStart struct {
 
 func (c *coldStart) duty() checkpoint.Duty {
 	switch relieved, serving := c.relieved.Load(), c.serving.Load(); {
-	case (relieved || serving) && c.opening != nil:
-		return checkpoint.Opens
-	case relieved:
+	case relieved && c.opening == nil:
 		return checkpoint.NoDuty
-	case serving:
+	case relieved, serving:
 		return checkpoint.Serving
 	}
 	return checkpoint.Replaying
@@ -213,7 +211,7 @@ func (m *stateMachine) resume(savepoint protocol.Checkpoint, disk storage) bool 
 		m.Progress = protocol.Progress{LoadID: m.LoadID, Origin: m.Origin}
 		return false
 	}
-	m.start, m.checksum = start, m.sum()
+	m.start, m.checksum, m.lookout = start, m.sum(), lookout{}
 	return true
 }
 
@@ -225,7 +223,7 @@ func (m *stateMachine) warm(mail any, post func(any)) {
 	if m.start != nil {
 		m.start.TakeFetched(m.store)
 	}
-	if _, ticked := mail.(Tick); !ticked {
+	if _, ticked := mail.(Tick); !ticked && (m.start == nil || !m.start.Starves()) {
 		return
 	}
 	defer m.tickGate(post)
@@ -235,6 +233,7 @@ func (m *stateMachine) warm(mail any, post func(any)) {
 		}
 		return
 	}
+	m.lookout.tick(m.store)
 	if m.start.Feed(m.store); m.start.Finished() {
 		m.start = nil
 		return
@@ -249,11 +248,32 @@ func (m *stateMachine) warm(mail any, post func(any)) {
 	}
 }
 
-// expect reads the cold chunks that some batches will need, all at once.
-func (m *stateMachine) expect(batches []protocol.Batch) {
-	if m.store.IsCold() {
+// The gate has nearly all chunks read before their requests come, and to look at each request twice would cost a tenth
+// of applying it. So the state machine looks ahead only in a replay, and for lookTicks after a tick in which it has met manyMisses.
+const lookTicks, manyMisses = 40, 8
+
+// lookout is whether to look ahead. Invariant: none is needed, since that changes no answer.
+type lookout struct {
+	misses uint64 // the store's, at the last tick
+	calm   uint8  // ticks since it met many
+}
+
+func (l *lookout) tick(store *merkle.Store) {
+	if l.calm = min(l.calm, lookTicks) + 1; store.Misses()-l.misses >= manyMisses {
+		l.calm = 0
+	}
+	l.misses = store.Misses()
+}
+
+func (l *lookout) looks(store *merkle.Store) bool {
+	return store.IsCold() && (l.calm < lookTicks || store.Misses()-l.misses >= manyMisses)
+}
+
+// expect reads the cold chunks that a record will need, all at once.
+func (m *stateMachine) expect(record *protocol.Apply) {
+	if m.lookout.looks(m.store) || m.store.IsCold() && record.Replayed {
 		var reach kv.Reach
-		for _, batch := range batches {
+		for _, batch := range record.Bodies {
 			reach.AddWrites(batch.Data)
 		}
 		m.store.Expect(reach.Keys)
@@ -262,7 +282,7 @@ func (m *stateMachine) expect(batches []protocol.Batch) {
 
 // expectReads is the same for a batch of reads.
 func (m *stateMachine) expectReads(data []byte) {
-	if m.store.IsCold() {
+	if m.lookout.looks(m.store) {
 		var reach kv.Reach
 		reach.AddReads(data)
 		m.store.Expect(reach.Keys)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/storage/checkpoint"
 )
 
@@ -140,5 +141,34 @@ func TestWriteToAWideRangeIsRefusedOnlyWhileCold(t *testing.T) {
 	}
 	if a.run(5 * second); !a.Admits(deletion("k", "\x00")) {
 		t.Error("a warm replica refuses it")
+	}
+}
+
+// A replica that is far behind with its log gets entries and hardly a tick.
+func TestSweepGoesOnWithoutTicks(t *testing.T) {
+	a, _ := restartedCold(t)
+	for range 100 {
+		a.Work(a.post)
+		a.handle(StateMachine, protocol.Settle{})
+	}
+	if !a.Admits(getOf(coldKey(77), nil)) {
+		t.Error("the store has not been given what was read")
+	}
+}
+
+func TestStateMachineLooksAheadOnlyWhileItMeetsColdChunks(t *testing.T) {
+	a, _ := restartedCold(t)
+	m := &a.stateMachine
+	if a.run(2 * lookTicks); m.lookout.looks(m.store) {
+		t.Error("it goes on looking")
+	}
+	for key := range manyMisses {
+		a.ask(getOf(coldKey(20*key+5), nil))
+	}
+	if !m.lookout.looks(m.store) {
+		t.Error("it does not look again at once")
+	}
+	if a.run(lookTicks / 2); !m.lookout.looks(m.store) {
+		t.Error("it stops looking too soon")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/base/corrupt"
@@ -30,6 +31,8 @@ type logWriter struct {
 	config *Config
 	log    *wal.Log
 	pause  uint8
+	// sparing is the node's word that requests wait for a cold store to be read from the same disk.
+	sparing atomic.Bool
 
 	rescuer rescuer
 	// owed is the mark's head while the log cannot be opened, for the node's goroutine: the log has
@@ -115,7 +118,11 @@ func (s *logWriter) serve(mail any, post func(any)) (err error) {
 	switch mail := mail.(type) {
 	case Tick:
 		s.pause = max(min(s.pause, recoverPause), 1) - 1
-		lost, err = s.log.Scrub(logScrubBytes)
+		budget := logScrubBytes
+		if s.sparing.Load() { // or it would take a sixth of a cheap disk
+			budget /= 8
+		}
+		lost, err = s.log.Scrub(budget)
 		err = errors.Join(err, s.log.Maintain(), s.reportBestEntry(post))
 	case protocol.Write:
 		for i := range mail.SetAside {

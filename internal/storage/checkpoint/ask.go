@@ -22,7 +22,7 @@ const (
 )
 
 const (
-	// fetchedAbreast is how many parts are read at once. A write's wait behind those for some milliseconds of a cheap disk.
+	// fetchedAbreast is how many parts are read at once while the pace is kept. A write's wait behind those for some milliseconds of a cheap disk.
 	// Those of a scan are read all at once, so that neighbors share a read.
 	fetchedAbreast = 16
 	// maxAsked bounds each queue. The store reads for itself what it then lacks.
@@ -95,12 +95,12 @@ func Foretold(message []byte) (parts []Part) {
 }
 
 // take returns the next parts to read.
-func (a *asked) take(lacks func(Part) bool) (parts []Part) {
+func (a *asked) take(most int, lacks func(Part) bool) (parts []Part) {
 	if parts, a.queues[ForScan] = slices.DeleteFunc(a.queues[ForScan], func(p Part) bool { return !lacks(p) }), nil; len(parts) > 0 {
 		return parts
 	}
 	for need := ForWrite; need < needs; need++ {
-		for queue := &a.queues[need]; len(*queue) > 0 && len(parts) < fetchedAbreast; *queue = (*queue)[1:] {
+		for queue := &a.queues[need]; len(*queue) > 0 && len(parts) < most; *queue = (*queue)[1:] {
 			if part := (*queue)[0]; lacks(part) && !slices.Contains(parts, part) {
 				parts = append(parts, part)
 			}
@@ -109,11 +109,11 @@ func (a *asked) take(lacks func(Part) bool) (parts []Part) {
 	return parts
 }
 
-// fetch reads some of the parts that have been asked for, and reports whether there were any.
-func (t *Start) fetch() (more bool) {
+// fetch reads so many of the parts that have been asked for, and reports whether there were any.
+func (t *Start) fetch(most int) (more bool) {
 	defer t.giveUpIfConfused()
 	var parts []Part
-	t.share(func(h *shared) { parts = h.asked.take(t.Lacks) })
+	t.share(func(h *shared) { parts = h.asked.take(most, t.Lacks) })
 	var slots, ranges []uint32
 	for _, part := range parts {
 		if number := uint32(part &^ rangePart); part&rangePart != 0 {

@@ -27,7 +27,7 @@ func resumed(t *testing.T, dir disk.Dir, options Options, store merkle.Options) 
 func fetchKey(start *Start, key []byte) {
 	for parts := start.PartsOf([][]byte{key}); slices.ContainsFunc(parts, start.Lacks); parts = start.PartsOf([][]byte{key}) {
 		start.Ask(ForRead, parts)
-		start.fetch()
+		start.fetch(1)
 	}
 }
 
@@ -59,7 +59,7 @@ func TestPatchesThatTheSweepHasPassedAreNotReadAgain(t *testing.T) {
 		start, state := resumed(t, disk.Observed(g.dirs[0], func() { count++ }), startOptions, roomy)
 		for !start.pagesAreAtHand() || len(start.shared.chunks) < len(g.leaves())*share/4 {
 			start.slice = 1 << 20 // room for all
-			start.readMap()
+			start.readMap(1 << 20)
 			start.sweeper.Step(testSlice*min(share, 1), start.deliver)
 		}
 		start.Feed(state)
@@ -68,7 +68,7 @@ func TestPatchesThatTheSweepHasPassedAreNotReadAgain(t *testing.T) {
 		for part := range Part(len(start.had) * 64) {
 			if start.Lacks(part) {
 				start.Ask(ForRead, []Part{part})
-				start.fetch()
+				start.fetch(1)
 				chunks++
 			}
 		}
@@ -95,6 +95,32 @@ func TestChunkThatCannotBeReadIsNotWaitedForAndNotTaken(t *testing.T) {
 	start.TakeFetched(state)
 	if _, found := state.Get([]byte("key/1000")); found || state.Err() == nil || len(start.shared.missed) != 1 {
 		t.Errorf("found is %v, with %v, and %d chunks are sought", found, state.Err(), len(start.shared.missed))
+	}
+}
+
+func TestFilesOfTheLastKeysAreSweptLast(t *testing.T) {
+	v := newSaver(t, 2)
+	for i := range 3 * testKeys { // which fill the newest files
+		v.state.Put(fmt.Appendf(nil, "log/%04d", i), make([]byte, 40))
+	}
+	v.checkpoint()
+	v.run(5)
+	options := startOptions
+	options.Last = merkle.Range{From: []byte("log/"), To: []byte("m")}
+	start, state := resumed(t, v.dirs[0], options, small)
+	lacks := func(key string) bool { return start.Lacks(start.PartsOf([][]byte{[]byte(key)})[0]) }
+	for lacks("key/0500") || lacks("key/2500") {
+		start.Step()
+		start.Feed(state)
+	}
+	if !lacks("log/4500") {
+		t.Error("it is swept first")
+	}
+	for start.Step() {
+		start.Feed(state)
+	}
+	if start.Feed(state); contentOf(state) != contentOf(v.state) || state.Misses() > 0 {
+		t.Errorf("%d misses: %v", state.Misses(), state.Err())
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/storage/checkpoint/blobs"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
 // A throttled disk is quick until its budget for a tenth of a second is spent, and then stops everybody. So whatever can
@@ -14,10 +15,8 @@ import (
 const (
 	// leastBytes and leastReads are a little under what the slowest recommended disk reads in a second.
 	leastBytes, leastReads = 38 << 20, 2800
-	// A pace is set anew after each pacePeriod. It may make up for paceBurst of unused time at once.
-	pacePeriod, paceBurst = 200 * time.Millisecond, 12 * time.Millisecond
-	// openingRest follows each step of the sweep while the store is being opened, which leaves that most of a cheap disk.
-	openingRest = 50 * time.Millisecond
+	// A pace is set anew after each pacePeriod. It makes up for paceBurst of unused time at most, or one stop would bring on the next.
+	pacePeriod, paceBurst = 200 * time.Millisecond, 8 * time.Millisecond
 	// idleRest is how soon a reader that had nothing to do looks again.
 	idleRest = 25 * time.Millisecond
 )
@@ -28,6 +27,8 @@ const (
 type pace struct {
 	rate, done  int64
 	since, free time.Duration
+	// held is the time that is set aside for the present step.
+	held time.Duration
 }
 
 func (p *pace) spend(now time.Duration, amount int, least int64) {
@@ -40,11 +41,27 @@ func (p *pace) spend(now time.Duration, amount int, least int64) {
 		}
 	}
 	p.rate, p.done = max(p.rate, least), p.done+int64(amount)
-	p.free = min(max(p.free, now-paceBurst), now+pacePeriod/2) + time.Duration(amount)*time.Second/time.Duration(p.rate)
+	p.free = min(max(p.free, now-paceBurst), now+pacePeriod) + p.timeOf(amount)
 }
 
-// rest returns how long to wait before spending more.
-func (p *pace) rest(now time.Duration) time.Duration { return min(max(p.free-now, 0), pacePeriod) }
+func (p *pace) timeOf(amount int) time.Duration {
+	return time.Duration(amount) * time.Second / time.Duration(max(p.rate, 1))
+}
+
+// begin returns the size of a step. A reader that has to wait for a core, or for the disk's other budget, keeps
+// its pace only by asking for more at once. It asks for less than it has missed, so that stops of its own making die away.
+func (p *pace) begin(now, lost time.Duration, smallest, largest int) (amount int) {
+	amount = min(max(int(min(max(lost, 0), pacePeriod).Seconds()*float64(min(max(p.rate, 0), 1<<30))*5/8), smallest), largest)
+	p.held = min(p.timeOf(amount), pacePeriod/2)
+	p.free = max(p.free, now-paceBurst) + p.held
+	return amount
+}
+
+// end returns how long to rest after a step, whose cost has been spent.
+func (p *pace) end(now time.Duration) time.Duration {
+	p.free -= p.held
+	return min(max(p.free-now, 0), pacePeriod)
+}
 
 // spend counts reads, whoever has made them.
 func (t *Start) spend(cost blobs.Cost) {
@@ -52,6 +69,7 @@ func (t *Start) spend(cost blobs.Cost) {
 	t.share(func(h *shared) {
 		h.reads.spend(now, cost.Reads, leastReads)
 		h.bytes.spend(now, cost.Bytes, leastBytes)
+		h.counted += int64(cost.Bytes)
 	})
 }
 
@@ -73,46 +91,55 @@ func (r *readers) begin(t *Start) bool {
 		return false
 	}
 	r.began.Do(func() {
-		r.running.Go(func() { r.run(t.fetch, t.restOfFetching, r.asked) })
-		r.running.Go(func() { r.run(t.sweep, t.restOfSweeping, nil) })
+		t.share(func(h *shared) { h.counted = disk.BytesRead() })
+		r.running.Go(func() { r.run(t.fetchInTime, t.clock, r.asked) })
+		r.running.Go(func() { r.run(t.sweepInTime, t.clock, nil) })
 	})
 	return true
 }
 
 // run repeats a step until it is stopped. After one that did nothing, it waits for a while or until it is woken.
-func (r *readers) run(step func() bool, rest func() time.Duration, woken <-chan struct{}) {
+// A step is told how much time the last one and the wait for a core have taken.
+func (r *readers) run(step func(lost time.Duration) (rest time.Duration, more bool), clock func() time.Duration, woken <-chan struct{}) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for early := woken; ; {
+	for early, began, rest, more := woken, clock(), time.Duration(0), false; ; timer.Reset(rest) {
 		select {
 		case <-r.stopped:
 			return
 		case <-timer.C:
 		case <-early:
 		}
-		if early = nil; step() {
-			timer.Reset(rest())
-		} else {
-			early = woken
-			timer.Reset(idleRest)
+		lost := clock() - began - rest
+		began, early = clock(), nil
+		if rest, more = step(lost); !more {
+			rest, early = idleRest, woken
 		}
 	}
 }
 
-func (t *Start) restOfFetching() (rest time.Duration) {
-	t.share(func(h *shared) { rest = h.reads.rest(t.clock()) })
-	return rest
+func (t *Start) fetchInTime(lost time.Duration) (rest time.Duration, more bool) {
+	var parts int
+	t.share(func(h *shared) { parts = h.reads.begin(t.clock(), lost, fetchedAbreast, 4*fetchedAbreast) })
+	more = t.fetch(parts)
+	t.share(func(h *shared) { rest = h.reads.end(t.clock()) })
+	return rest, more
 }
 
-func (t *Start) restOfSweeping() (rest time.Duration) {
+// sweepInTime also counts the bytes that the rest of the process has read, as for the opening or the log.
+func (t *Start) sweepInTime(lost time.Duration) (rest time.Duration, more bool) {
+	var bytes int
+	t.share(func(h *shared) { bytes = h.bytes.begin(t.clock(), lost, t.slice/4, 2*t.slice) })
+	more = t.sweep(bytes)
+	read := disk.BytesRead()
 	t.share(func(h *shared) {
-		if h.duty == Opens && uint(h.mapRead) >= uint(t.mapParts()) {
-			rest = openingRest
-		} else if h.duty != NoDuty {
-			rest = h.bytes.rest(t.clock())
+		h.bytes.spend(t.clock(), int(min(max(read-h.counted, 0), leastBytes/4)), leastBytes)
+		h.counted = min(max(h.counted, read), read+int64(t.slice))
+		if rest = h.bytes.end(t.clock()); h.duty == NoDuty {
+			rest = 0
 		}
 	})
-	return rest
+	return rest, more
 }
 
 func (r *readers) wake() {

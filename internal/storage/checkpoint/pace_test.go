@@ -33,11 +33,12 @@ func TestSweepUsesAThrottledDiskFullyAndSeldomStopsIt(t *testing.T) {
 			for _, asked := range []int{0, 64 << 10, 256 << 10} {
 				var p pace
 				d, read := throttled{budget: rate / 10}, 0
-				for ; d.now < time.Minute; d.now += p.rest(d.now) {
-					d.read(step + asked)
+				for lost := time.Duration(0); d.now < time.Minute; d.now += p.end(d.now) {
+					began, bytes := d.now, p.begin(d.now, lost, step, 8*step)+asked
+					d.read(bytes)
 					d.now += time.Duration(busy * float64(step+asked) / float64(rate) * 1e9)
-					p.spend(d.now, step+asked, leastBytes)
-					read += step + asked
+					p.spend(d.now, bytes, leastBytes)
+					read, lost = read+bytes, d.now-began
 				}
 				if read/60 < rate*9/10 || d.stopped > time.Minute/5 {
 					t.Errorf("%d MiB/s, busy for %v, beside %d bytes: it reads %d MiB/s, and stops the disk for %v of a minute", rate>>20, busy, asked, read/60>>20, d.stopped)
@@ -47,11 +48,28 @@ func TestSweepUsesAThrottledDiskFullyAndSeldomStopsIt(t *testing.T) {
 	}
 }
 
+func TestReaderThatWaitsForACoreAsksForMoreAtOnce(t *testing.T) {
+	for _, wait := range []time.Duration{0, 5 * time.Millisecond, 20 * time.Millisecond, 80 * time.Millisecond} {
+		var p pace
+		now, read := time.Duration(0), 0
+		for ; now < time.Minute; now += p.end(now) {
+			bytes := p.begin(now, wait, 256<<10, 2<<20)
+			now += wait + time.Millisecond
+			p.spend(now, bytes, leastBytes)
+			read += bytes
+		}
+		if read/60 < leastBytes*55/100 {
+			t.Errorf("with waits of %v it reads %d MiB/s", wait, read/60>>20)
+		}
+	}
+}
+
 func TestPaceRecoversFromAnyState(t *testing.T) {
 	for _, wild := range []int64{-1 << 62, -1, 1 << 40, 1 << 62} {
-		for _, p := range []pace{{rate: wild}, {done: wild}, {since: time.Duration(wild)}, {free: time.Duration(wild)}} {
+		for _, p := range []pace{{rate: wild}, {done: wild}, {since: time.Duration(wild)}, {free: time.Duration(wild)}, {held: time.Duration(wild)}} {
 			now, late := time.Second, 0
-			for ; now < 4*time.Second; now += max(p.rest(now), 100*time.Microsecond) {
+			for ; now < 4*time.Second; now += max(p.end(now), 100*time.Microsecond) {
+				p.begin(now, 0, 1, 1)
 				if p.spend(now, 1, leastReads); now >= 3*time.Second {
 					late++
 				}

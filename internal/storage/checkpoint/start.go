@@ -41,6 +41,7 @@ type Start struct {
 	unfed    int    // ticks since it was given anything
 	spare    []byte // for the next queued
 	descent  *blobs.Descent
+	fedAt    time.Duration
 
 	// These are the checkpoints' owner's.
 	warmer  warmer
@@ -71,6 +72,8 @@ type shared struct {
 	// reads and bytes are the paces of the disk, and duty what they are kept for.
 	reads, bytes pace
 	duty         Duty
+	// counted is how much of [disk.BytesRead] has been spent.
+	counted int64
 	// inheriting is set while the store may yet find chunks in an old store's memory.
 	inheriting bool
 	// swept is set when the sweep has nothing more to read, and finished when the store needs nothing more.
@@ -99,8 +102,7 @@ func FindStart(dir disk.Dir, options Options) *Start {
 	t := &Start{Summary: m.Summary, slots: m, reader: reader, key: options.Key, slice: options.slice(), clock: options.clock()}
 	t.ranges.read, t.had = make([]*keyRange, len(m.Outline.Firsts)), t.newSlotSet()
 	t.shared.pages, t.shared.asked = make([]*slotmap.Page, len(m.Outline.Pages)), asked{queued: t.newSlotSet(), foreseen: t.newSlotSet()}
-	t.descent, t.fetching, t.sweeper.Sweep = reader.Descent(), reader.Descent(), reader.Sweep(len(m.Outline.Pages)*merkle.PageSlots)
-	t.sweeper.Skip = t.had.has
+	t.descent, t.fetching, t.sweeper = reader.Descent(), reader.Descent(), t.newSweeper(options.Last)
 	if options.Workers > 0 {
 		t.readers = newReaders()
 	}
@@ -149,9 +151,13 @@ const (
 	pagesAtOnce, readsAtOnce = 16, 16
 )
 
-// Feed gives the store what has been read for it, at a tick. An owner that is behind with its log has few of those,
-// and so catches up first. Once the store is warm or has failed, the Start is finished.
+// Starves reports whether Feed is overdue. An owner that is far behind with its log has few ticks. The sweep must go on
+// all the same, since a disk that reads each chunk by itself may never catch up.
+func (t *Start) Starves() bool { return (t.clock() - t.fedAt).Abs() > pacePeriod }
+
+// Feed gives the store what has been read for it, at a tick. Once the store is warm or has failed, the Start is finished.
 func (t *Start) Feed(store *merkle.Store) {
+	defer func() { t.fedAt = t.clock() }()
 	var now shared
 	t.share(func(h *shared) { now, h.chunks, h.queued = *h, nil, t.spare[:0] })
 	t.unfed, t.spare = min(max(t.unfed, 0), feedPatience)+1, now.queued

@@ -297,7 +297,7 @@ func TestMapOutlastsABurstThatTheDiskCannotFollow(t *testing.T) {
 
 func TestOpeningTakesTheShareOfTheDiskThatItIsLeft(t *testing.T) {
 	v := newSaver(t, 9)
-	for duty, share := range map[Duty]time.Duration{NoDuty: 0, Opens: 0, Replaying: replayShare} {
+	for duty, share := range map[Duty]time.Duration{NoDuty: 0, Serving: 0, Replaying: replayShare} {
 		start, _ := v.resume(v.dirs[0])
 		var now, taken time.Duration
 		start.clock = func() time.Duration { return now }

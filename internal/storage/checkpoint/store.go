@@ -46,6 +46,8 @@ type Options struct {
 	SliceSize int
 	// Workers is how many more goroutines may search damaged files at Open, and read for Load. With any, a [Start] reads in two of its own.
 	Workers uint8
+	// Last is a range of keys that few requests need. A [Start] sweeps last the files that have little else.
+	Last merkle.Range
 	// PreloadCache, if set, is the options of a merkle store that is yet to be loaded. What is
 	// fetched then goes into memory as well.
 	PreloadCache *merkle.Options

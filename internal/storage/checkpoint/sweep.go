@@ -21,10 +21,19 @@ const (
 type sweeper struct {
 	*blobs.Sweep
 	mapRead uint32
+	// last is [Options.Last], and later the slots of its chunks.
+	last  merkle.Range
+	later sharedBits
 }
 
-// sweep reads about a quarter slice if the store has room for it, and reports whether it did.
-func (t *Start) sweep() (more bool) {
+func (t *Start) newSweeper(last merkle.Range) sweeper {
+	w := sweeper{Sweep: t.reader.Sweep(len(t.slots.Outline.Pages) * merkle.PageSlots), last: last, later: t.newSlotSet()}
+	w.Skip, w.Later = t.had.has, w.later.has
+	return w
+}
+
+// sweep reads about so many bytes if the store has room for them, and reports whether it did.
+func (t *Start) sweep(bytes int) (more bool) {
 	defer t.giveUpIfConfused()
 	w, held := &t.sweeper, false
 	mapIsRead := uint(w.mapRead) >= uint(t.mapParts())
@@ -34,8 +43,8 @@ func (t *Start) sweep() (more bool) {
 		return false
 	}
 	if !mapIsRead {
-		t.readMap()
-	} else if cost := w.Step(t.slice/4, t.deliver); cost.Reads > 0 {
+		t.readMap(bytes)
+	} else if cost := w.Step(bytes, t.deliver); cost.Reads > 0 {
 		// Short reads count for more, or a file with few chunks left would take all the disk's operations.
 		t.spend(blobs.Cost{Reads: cost.Reads, Bytes: max(cost.Bytes, cost.Reads*blobs.SweepGap/2)})
 	} else {
@@ -58,11 +67,11 @@ func (t *Start) giveUpIfConfused() {
 
 func (t *Start) mapParts() int { return max(len(t.slots.Outline.Pages), len(t.slots.Outline.Firsts)) }
 
-func (t *Start) readMap() {
+func (t *Start) readMap(bytes int) {
 	w, outline, cost := &t.sweeper, &t.slots.Outline, blobs.Cost{Reads: 2}
-	for n := min(t.slice/8/mapPartSize, pagesAtOnce); n >= 0 && uint(w.mapRead) < uint(t.mapParts()); n, w.mapRead = n-1, w.mapRead+1 {
+	for n := bytes / 2 / mapPartSize; n >= 0 && uint(w.mapRead) < uint(t.mapParts()); n, w.mapRead = n-1, w.mapRead+1 {
 		if uint(w.mapRead) < uint(len(outline.Firsts)) {
-			t.keyRange(w.mapRead)
+			w.markLast(t.keyRange(w.mapRead))
 			cost.Bytes += mapPartSize / 2
 		}
 		if uint(w.mapRead) >= uint(len(outline.Pages)) {
@@ -78,6 +87,15 @@ func (t *Start) readMap() {
 	}
 	t.share(func(h *shared) { h.mapRead = w.mapRead })
 	t.spend(cost)
+}
+
+// markLast notes the chunks of a range that begin among the last keys.
+func (w *sweeper) markLast(r *keyRange) {
+	for i := range r.starts {
+		if key, slot := r.link(i); string(w.last.From) <= string(key) && string(key) < string(w.last.To) {
+			w.later.set(slot)
+		}
+	}
 }
 
 func (t *Start) deliver(slot uint32, chunk []byte) {

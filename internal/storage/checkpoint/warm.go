@@ -40,9 +40,7 @@ const (
 	NoDuty Duty = iota
 	// Replaying is the store's own reads, for which all requests wait.
 	Replaying
-	// Opens is an [Opening] beside requests. Nothing is saved before it ends.
-	Opens
-	// Serving is the chunks that requests ask for.
+	// Serving is the chunks that requests ask for, and an [Opening].
 	Serving
 )
 
@@ -54,7 +52,7 @@ func (t *Start) Tick(busy bool, duty Duty) {
 		if w.wary = min(max(w.wary, 1), calmTicks) - 1; busy || h.misses != w.misses || h.waiting {
 			w.wary = calmTicks
 		}
-		if w.misses, h.duty = h.misses, duty; w.wary == 0 && duty != Opens {
+		if w.misses, h.duty = h.misses, duty; w.wary == 0 && !w.opening {
 			h.duty = NoDuty
 		}
 	})
@@ -64,7 +62,7 @@ func (t *Start) Tick(busy bool, duty Duty) {
 func (t *Start) InSpareTime(step func()) bool {
 	var share time.Duration
 	t.share(func(h *shared) {
-		if h.duty == Replaying {
+		if h.duty == Replaying && t.warmer.wary > 0 {
 			share = replayShare
 		}
 	})
@@ -83,11 +81,11 @@ func (t *Start) Step() (more bool) {
 	if t.readers.begin(t) {
 		return false
 	}
-	more = t.fetch()
-	if t.warmer.turn++; t.warmer.opening && t.warmer.turn%8 != 0 { // as with the openingRest
+	more = t.fetch(fetchedAbreast)
+	if t.warmer.turn++; t.warmer.opening && t.warmer.turn%8 != 0 { // nothing is saved before that ends
 		return more
 	}
-	return t.sweep() || more
+	return t.sweep(t.slice/4) || more
 }
 
 // pagesAreAtHand reports whether the sweep has read the map, or never will.

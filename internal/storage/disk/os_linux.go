@@ -81,3 +81,10 @@ func cachedBytes(file *os.File, offset, length int64) (cached int64, known bool)
 	err := unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{Off: uint64(offset), Len: uint64(length)}, &stat, 0)
 	return int64(stat.Cache) * int64(os.Getpagesize()), err == nil
 }
+
+// BytesRead returns how much the process has had read from devices, or zero if that cannot be known.
+func BytesRead() int64 {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage)
+	return int64(usage.Inblock) * sector //nolint:unconvert // it has 32 bits on some processors
+}

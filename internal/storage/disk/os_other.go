@@ -34,3 +34,6 @@ func resident(*os.File, int64, int64) bool { return false }
 func surelyAbsent(*os.File, int64, int64) bool { return false }
 
 func readAbreast([]deviceRead) (misaligned bool) { return false }
+
+// BytesRead returns zero, since it cannot be known how much the process has had read from devices.
+func BytesRead() int64 { return 0 }

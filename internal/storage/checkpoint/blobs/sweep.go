@@ -14,10 +14,13 @@ const SweepGap = 64 << 10
 type Sweep struct {
 	// Skip, if set, says which chunks are not wanted.
 	Skip func(id uint32) bool
+	// Later, if set, says which are wanted least. A file that has few others is read last.
+	Later func(id uint32) bool
 
 	lens
 	byFile  [][]swept
-	current []swept // in order of place
+	putOff  [][]swept // the pieces of such files, from the newest
+	current []swept   // in order of place
 }
 
 // passed has, by id, the lowest patch that the sweep has read of each chunk that it has yet to finish.
@@ -87,15 +90,33 @@ func (w *Sweep) Step(bytes int, found func(id uint32, chunk []byte)) Cost {
 // nextFile turns to the newest file that has a piece which is wanted, and reports whether there was one.
 func (w *Sweep) nextFile() bool {
 	for file := len(w.byFile) - 1; file >= 0 && len(w.current) == 0; file-- {
-		w.current, w.byFile[file] = w.byFile[file], nil
-		w.current = slices.DeleteFunc(w.current, func(c swept) bool {
-			skip := w.Skip != nil && w.Skip(c.id)
-			if skip {
-				w.reader.passed.set(c.id, nil)
-			}
-			return skip
-		})
+		if w.current, w.byFile[file] = w.wanted(w.byFile[file]), nil; w.mayWait(w.current) {
+			w.putOff, w.current = append(w.putOff, w.current), nil
+		}
+	}
+	for ; len(w.putOff) > 0 && len(w.current) == 0; w.putOff = w.putOff[1:] {
+		w.current = w.wanted(w.putOff[0])
 	}
 	sortByPlace(w.current)
 	return len(w.current) > 0
+}
+
+func (w *Sweep) wanted(pieces []swept) []swept {
+	return slices.DeleteFunc(pieces, func(c swept) bool {
+		skip := w.Skip != nil && w.Skip(c.id)
+		if skip {
+			w.reader.passed.set(c.id, nil)
+		}
+		return skip
+	})
+}
+
+func (w *Sweep) mayWait(pieces []swept) bool {
+	later := 0
+	for i := 0; w.Later != nil && i < len(pieces); i++ {
+		if w.Later(pieces[i].id) {
+			later++
+		}
+	}
+	return later > len(pieces)*3/4
 }
