@@ -30,7 +30,7 @@ type gate struct {
 	mu     sync.Mutex
 	start  *checkpoint.Start
 	parked []parked
-	bytes  int // in those
+	bytes  int // in those, and in any that have left since the last tick
 }
 
 type parked struct {
@@ -124,7 +124,7 @@ func (g *gate) tick(start *checkpoint.Start) (message []byte) {
 	g.start = start
 	g.closed.Store(start != nil)
 	waiting := g.parked
-	g.parked, g.bytes = nil, 0
+	g.parked = nil
 	g.mu.Unlock()
 
 	var foreseen []checkpoint.Part
@@ -136,8 +136,6 @@ func (g *gate) tick(start *checkpoint.Start) (message []byte) {
 		switch {
 		case len(parts) == 0:
 			p.resume(Ready)
-		case uint(p.ticks) >= maxParkedTicks:
-			p.resume(DiskIsFull)
 		case p.reach.Writes:
 			foreseen = append(foreseen, parts...)
 			return false
@@ -153,12 +151,27 @@ func (g *gate) tick(start *checkpoint.Start) (message []byte) {
 
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for i := range waiting {
-		waiting[i].ticks++
-		g.bytes += waiting[i].size
-	}
 	g.parked = append(waiting, g.parked...)
 	return message
+}
+
+// expire refuses what has been parked for too long, and counts the bytes anew. It goes by the node's ticks, since
+// a disk that hangs may hold up the state machine's.
+func (g *gate) expire() {
+	var late []parked
+	g.mu.Lock()
+	g.bytes = 0
+	for i := range g.parked {
+		g.parked[i].ticks++
+		g.bytes += g.parked[i].size
+	}
+	for len(g.parked) > 0 && uint(g.parked[0].ticks) > maxParkedTicks {
+		late, g.parked = append(late, g.parked[0]), g.parked[1:]
+	}
+	g.mu.Unlock()
+	for _, p := range late {
+		p.resume(DiskIsFull)
+	}
 }
 
 // tickGate is the state machine's part.

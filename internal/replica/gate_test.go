@@ -53,7 +53,12 @@ func TestParkedRequestEndsOnceWhateverHappens(t *testing.T) {
 		happen func(*alone)
 		want   Passage
 	}{
-		"the disk hangs":      {func(a *alone) { a.run(maxParkedTicks + 1) }, DiskIsFull},
+		"the disk hangs": {func(a *alone) { a.run(maxParkedTicks + 1) }, DiskIsFull},
+		"the state machine too": {func(a *alone) {
+			for range maxParkedTicks + 1 {
+				a.handle(Consensus, Tick{Clock: protocol.Built})
+			}
+		}, DiskIsFull},
 		"the replica closes":  {(*alone).Close, Ready},
 		"the state is loaded": {func(a *alone) { a.stateMachine.checksum++; a.run(second) }, Ready},
 	} {

@@ -91,8 +91,12 @@ func submitAndWait(queue uintptr, reads []deviceRead) bool {
 	return true
 }
 
-// surelyAbsent reports whether most of a range is known not to be in the page cache. Before Linux 6.5 only a read could tell.
+// surelyAbsent reports whether most of a range is known not to be in the page cache. Before Linux 6.5 only a read
+// can tell, which is worth it only for a long range.
 func surelyAbsent(file *os.File, offset, length int64) bool {
+	if length >= bulk {
+		return !resident(file, offset, length)
+	}
 	cached, known := cachedBytes(file, offset, length)
 	return known && 2*cached <= length
 }

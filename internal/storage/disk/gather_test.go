@@ -55,7 +55,7 @@ func TestGathererLeavesThePageCacheAlone(t *testing.T) {
 	Uncache(file, 0, 1<<20)
 	real, _ := underlying(file)
 	direct := reopenDirect(real.file, real.identity)
-	if direct == nil || !surelyAbsent(real.file, 0, 1<<20) {
+	if direct == nil || !surelyAbsent(real.file, 500_001, 2500) {
 		t.Skip("this file system keeps all in memory, or cannot tell")
 	}
 	defer direct.Close()
