@@ -103,7 +103,7 @@ func (r *readers) begin(t *Start) bool {
 func (r *readers) run(step func(lost time.Duration) (rest time.Duration, more bool), clock func() time.Duration, woken <-chan struct{}) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for early, began, rest, more := woken, clock(), time.Duration(0), false; ; timer.Reset(rest) {
+	for early, began, rest := woken, clock(), time.Duration(0); ; timer.Reset(rest) {
 		select {
 		case <-r.stopped:
 			return
@@ -112,6 +112,7 @@ func (r *readers) run(step func(lost time.Duration) (rest time.Duration, more bo
 		}
 		lost := clock() - began - rest
 		began, early = clock(), nil
+		var more bool
 		if rest, more = step(lost); !more {
 			rest, early = idleRest, woken
 		}
