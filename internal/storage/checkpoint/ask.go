@@ -51,7 +51,9 @@ func (t *Start) Ask(need Need, parts []Part) {
 			}
 		}
 	})
-	t.readers.wake()
+	if t.readers.wake != nil {
+		t.readers.wake()
+	}
 }
 
 // Backlog returns how long the disk would take over the parts that wait to be read for writes, and over all that

@@ -73,45 +73,46 @@ func (t *Start) spend(cost blobs.Cost) {
 	})
 }
 
-// readers are a Start's two goroutines, so that neither the sweep nor a request waits for the owner's writes. Nil
-// stands for none.
-type readers struct {
-	asked, stopped chan struct{}
-	running        sync.WaitGroup
-	began, ended   sync.Once
-}
+// readers are a Start's two goroutines, so that neither the sweep nor a request waits for the owner's writes. The
+// zero value stands for none. Begin may be called again, and so may stop.
+type readers struct{ begin, wake, stop func() }
 
-func newReaders() *readers {
-	return &readers{asked: make(chan struct{}, 1), stopped: make(chan struct{})}
-}
-
-// begin starts them the first time, and reports whether there are any.
-func (r *readers) begin(t *Start) bool {
-	if r == nil {
-		return false
+func (t *Start) newReaders() readers {
+	var running sync.WaitGroup
+	asked, stopped := make(chan struct{}, 1), make(chan struct{})
+	return readers{
+		begin: sync.OnceFunc(func() {
+			t.share(func(h *shared) { h.counted = disk.BytesRead() })
+			running.Go(func() { t.repeat(t.fetchInTime, asked, stopped) })
+			running.Go(func() { t.repeat(t.sweepInTime, nil, stopped) })
+		}),
+		wake: func() {
+			select {
+			case asked <- struct{}{}:
+			default:
+			}
+		},
+		stop: sync.OnceFunc(func() {
+			close(stopped)
+			running.Wait()
+		}),
 	}
-	r.began.Do(func() {
-		t.share(func(h *shared) { h.counted = disk.BytesRead() })
-		r.running.Go(func() { r.run(t.fetchInTime, t.clock, r.asked) })
-		r.running.Go(func() { r.run(t.sweepInTime, t.clock, nil) })
-	})
-	return true
 }
 
-// run repeats a step until it is stopped. After one that did nothing, it waits for a while or until it is woken.
+// repeat makes steps until it is stopped. After one that did nothing, it waits for a while or until it is woken.
 // A step is told how much time the last one and the wait for a core have taken.
-func (r *readers) run(step func(lost time.Duration) (rest time.Duration, more bool), clock func() time.Duration, woken <-chan struct{}) {
+func (t *Start) repeat(step func(lost time.Duration) (rest time.Duration, more bool), woken, stopped <-chan struct{}) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for early, began, rest := woken, clock(), time.Duration(0); ; timer.Reset(rest) {
+	for early, began, rest := woken, t.clock(), time.Duration(0); ; timer.Reset(rest) {
 		select {
-		case <-r.stopped:
+		case <-stopped:
 			return
 		case <-timer.C:
 		case <-early:
 		}
-		lost := clock() - began - rest
-		began, early = clock(), nil
+		lost := t.clock() - began - rest
+		began, early = t.clock(), nil
 		var more bool
 		if rest, more = step(lost); !more {
 			rest, early = idleRest, woken
@@ -141,21 +142,4 @@ func (t *Start) sweepInTime(lost time.Duration) (rest time.Duration, more bool) 
 		}
 	})
 	return rest, more
-}
-
-func (r *readers) wake() {
-	if r == nil {
-		return
-	}
-	select {
-	case r.asked <- struct{}{}:
-	default:
-	}
-}
-
-func (r *readers) stop() {
-	if r != nil {
-		r.ended.Do(func() { close(r.stopped) })
-		r.running.Wait()
-	}
 }

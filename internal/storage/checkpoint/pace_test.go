@@ -32,15 +32,15 @@ func TestSweepUsesAThrottledDiskFullyAndSeldomStopsIt(t *testing.T) {
 		for _, busy := range []float64{0.02, 0.4, 0.8} {
 			for _, asked := range []int{0, 64 << 10, 256 << 10} {
 				var p pace
-				d, read := throttled{budget: rate / 10}, 0
+				d, read := throttled{budget: rate / 10}, int64(0)
 				for lost := time.Duration(0); d.now < time.Minute; d.now += p.end(d.now) {
 					began, bytes := d.now, p.begin(d.now, lost, step, 8*step)+asked
 					d.read(bytes)
 					d.now += time.Duration(busy * float64(step+asked) / float64(rate) * 1e9)
 					p.spend(d.now, bytes, leastBytes)
-					read, lost = read+bytes, d.now-began
+					read, lost = read+int64(bytes), d.now-began
 				}
-				if read/60 < rate*9/10 || d.stopped > time.Minute/5 {
+				if read/60 < int64(rate)*9/10 || d.stopped > time.Minute/5 {
 					t.Errorf("%d MiB/s, busy for %v, beside %d bytes: it reads %d MiB/s, and stops the disk for %v of a minute", rate>>20, busy, asked, read/60>>20, d.stopped)
 				}
 			}
@@ -51,12 +51,12 @@ func TestSweepUsesAThrottledDiskFullyAndSeldomStopsIt(t *testing.T) {
 func TestReaderThatWaitsForACoreAsksForMoreAtOnce(t *testing.T) {
 	for _, wait := range []time.Duration{0, 5 * time.Millisecond, 20 * time.Millisecond, 80 * time.Millisecond} {
 		var p pace
-		now, read := time.Duration(0), 0
+		now, read := time.Duration(0), int64(0)
 		for ; now < time.Minute; now += p.end(now) {
 			bytes := p.begin(now, wait, 256<<10, 2<<20)
 			now += wait + time.Millisecond
 			p.spend(now, bytes, leastBytes)
-			read += bytes
+			read += int64(bytes)
 		}
 		if read/60 < leastBytes*55/100 {
 			t.Errorf("with waits of %v it reads %d MiB/s", wait, read/60>>20)

@@ -50,13 +50,13 @@ func (r *keyRange) link(i int) (key []byte, slot uint32) {
 
 // keyRanges is the ranges that have been read, for any goroutine.
 type keyRanges struct {
-	mu   sync.RWMutex
+	mu   sync.Mutex
 	read []*keyRange
 }
 
 func (k *keyRanges) get(number uint32) *keyRange {
-	k.mu.RLock()
-	defer k.mu.RUnlock()
+	k.mu.Lock()
+	defer k.mu.Unlock()
 	return k.read[number]
 }
 

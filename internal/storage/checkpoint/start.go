@@ -45,7 +45,7 @@ type Start struct {
 
 	// These are the checkpoints' owner's.
 	warmer  warmer
-	readers *readers
+	readers readers
 
 	sweeper sweeper
 	// fetching is for the chunks that have been asked for.
@@ -104,7 +104,7 @@ func FindStart(dir disk.Dir, options Options) *Start {
 	t.shared.pages, t.shared.asked = make([]*slotmap.Page, len(m.Outline.Pages)), asked{queued: t.newSlotSet(), foreseen: t.newSlotSet()}
 	t.descent, t.fetching, t.sweeper = reader.Descent(), reader.Descent(), t.newSweeper(options.Last)
 	if options.Workers > 0 {
-		t.readers = newReaders()
+		t.readers = t.newReaders()
 	}
 	return t
 }
@@ -211,7 +211,9 @@ func (t *Start) Finished() (finished bool) {
 
 // Close ends the reading, and closes the files.
 func (t *Start) Close() {
-	t.readers.stop()
+	if t.readers.stop != nil {
+		t.readers.stop()
+	}
 	t.slots.Close()
 	t.reader.Close()
 }

@@ -78,7 +78,8 @@ func (t *Start) InSpareTime(step func()) bool {
 // Step reads some chunks that have been asked for, and about a quarter slice of the others, and reports whether
 // there is more to do at once. If there are Workers, it leaves all that to two goroutines.
 func (t *Start) Step() (more bool) {
-	if t.readers.begin(t) {
+	if t.readers.begin != nil {
+		t.readers.begin()
 		return false
 	}
 	more = t.fetch(fetchedAbreast)
