@@ -184,7 +184,10 @@ func (c *Client) failed(a *attempt, reply *pb.Reply, now time.Time) {
 	if from.replica == c.replicas.order[0] && c.hedge.leaves(now.Sub(from.refusing), now) {
 		c.replicas.demote(from.replica, now)
 	}
-	c.retry(a, refused, trouble, now)
+	call := a.call
+	if c.retry(a, refused, trouble, now); len(call.attempts) == 0 {
+		c.slowDown(call, from, now)
+	}
 }
 
 // distrust tries the call, and those after it, somewhere else.

@@ -49,15 +49,18 @@ func (r *ration) take(now time.Time) bool {
 	switch {
 	case r.passes > 0:
 		r.passes--
-	case r.owed <= (spareRetries-1)*answersPerRetry:
+	case r.hasSpare():
 	case !now.Before(r.probeAt):
 		r.probeAt = now.Add(lately)
 	default:
 		return false
 	}
-	r.owed = min(r.owed+answersPerRetry, mostOwed)
+	r.spend()
 	return true
 }
+
+func (r *ration) hasSpare() bool { return r.owed <= (spareRetries-1)*answersPerRetry }
+func (r *ration) spend()         { r.owed = min(r.owed+answersPerRetry, mostOwed) }
 
 // insistent marks the context of a call that would lose a place in a queue by failing.
 type insistent struct{}
@@ -97,6 +100,24 @@ func (c *Client) stopDialling(now time.Time) {
 	for _, one := range c.replicas.order[1:] {
 		if one.connection != nil && !one.connection.isOpen() {
 			c.disconnect(one.connection, ErrBusy, now)
+		}
+	}
+}
+
+// slowDown is for a call that is to be repeated [pb.RetrySoon]. Every overload begins with such refusals, and quick
+// repeats of them all would deepen it. So those too are paid for, and any other takes a longer pause.
+func (c *Client) slowDown(call *call, from *connection, now time.Time) {
+	switch {
+	case call.renewal || c.config.Patient || from.replica != c.replicas.order[0]:
+	case c.ration.hasSpare():
+		c.ration.spend()
+	default:
+		pause := min(backoff(call.failures-busyFailures, 500*time.Millisecond, time.Second), call.end().Sub(now)/4)
+		if leaves := from.refusing.Add(c.hedge.patience() + excuse).Sub(now); leaves > 0 {
+			pause = min(pause, leaves) // by when another refusal would show that home is at fault
+		}
+		if at := now.Add(pause); at.After(call.retryAt) {
+			call.retryAt = at
 		}
 	}
 }

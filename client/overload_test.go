@@ -67,6 +67,20 @@ func TestACallerThatWaitsSendsLessInAnOverload(t *testing.T) {
 	})
 }
 
+func TestAClientRepeatsFewCallsQuicklyAsAnOverloadBegins(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, g *nativetest.Group) {
+		const calls = 100
+		c := settledController(t, g, ordinaryWait)
+		g.Set(faults{Refuse: 1})
+		before, errs := g.Submitted(), start(t.Context(), c.Client, Get("k"), calls)
+		if time.Sleep(200 * time.Millisecond); g.Submitted()-before != calls+spareRetries {
+			t.Errorf("%d calls were sent %d times", calls, g.Submitted()-before)
+		}
+		g.Set(faults{})
+		succeed(t, errs)
+	})
+}
+
 func spendRetries(c *Client) {
 	c.mutex.Lock()
 	defer c.unlock()
