@@ -328,7 +328,7 @@ func (s *calls) fateOf(e ended) pb.Fate {
 		return pb.Fate_FATE_UNKNOWN
 	case backend.Lasts(e.err):
 		return pb.Fate_FATE_REFUSED
-	case errors.Is(e.err, batcher.ErrNotTaken) || e.stale > e.echo && e.permission() != backend.Waiting || config.Weary() || s.link.trouble() != nil:
+	case errors.Is(e.err, batcher.ErrNotTaken) || errors.Is(e.err, backend.ErrStopping) || e.stale > e.echo && e.permission() != backend.Waiting || config.Weary() || s.link.trouble() != nil:
 		return pb.Fate_FATE_AGAIN
 	}
 	return pb.Fate_FATE_REFUSED

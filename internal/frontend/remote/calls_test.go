@@ -310,7 +310,7 @@ func TestAnOverloadReachesTheClientAndOtherRefusalsDoNot(t *testing.T) {
 		g := r.gateway()
 		p := g.inUse()
 		for reason := range pb.Refusals {
-			if reason == backend.ErrTimedOut { // which the gateway tries again
+			if reason == backend.ErrTimedOut || reason == backend.ErrStopping { // which the gateway tries again
 				continue
 			}
 			for _, refusal := range []error{reason, backend.Refuse(reason, errors.New("in other words"))} {
