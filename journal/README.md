@@ -216,6 +216,8 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [Handshakes take the time that is left](clients/handshakes-take-the-time-that-is-left.md) | A wave took half of a core from those who were connected, and spent it on clients that had left. |
 | [A port's tickets outlive a restart](clients/tickets-outlive-a-restart.md) | Two thirds of a handshake are arithmetic, and a key that all replicas shared would serve a thief. |
 | [Whatever is long crosses a gateway's link in slices](clients/whatever-is-long-crosses-a-gateways-link-in-slices.md) | A link had one queue of whole messages, and fixed times for things whose size the link decides. |
+| [A refused call waits in its client](clients/a-refused-call-waits-in-its-client.md) | A client with no retry to spare ended a call at its first refusal, though the call had 30 s and the overload might last one. |
+| [Each refusal has one reason, from one list](clients/each-refusal-has-one-reason.md) | About 25 rules could refuse a call, and `keelhaul_requests_total{outcome="refused"}` did not say which had. |
 
 ## Security
 
@@ -285,6 +287,7 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [A connection that loses packets asks for BBR and for quick resends](speed/a-lossy-connection-asks-for-bbr.md) | BBR alone is not enough. |
 | [A mirror's pieces fit its link](speed/a-mirrors-pieces-fit-its-link.md) | With pieces of 1 MiB and one call in flight, a long round trip left a busy group's mirror with no cut, and a thin link left it with no base. |
 | [A wave of reconnects gets the processor](speed/a-wave-gets-the-processor.md) | With 90,000 controllers and no gateway, four replicas were killed. |
+| [The state machine comes before the checkpointer, and a replica that lags sends its requests on](speed/who-works-first.md) | On nine separate cheap machines `grid` at 50,000 ops/s had a p50 of 84 to 120 ms and a p99 of 290 to 430, where the limit is 37. |
 
 ## Testing and measuring
 

@@ -21,3 +21,5 @@ In a test that refuses half of 300 calls, Go's client sent 590 requests before, 
 Most of that was the handshakes of scouts, which a late call sends to other replicas: see [a later page](make-few-connections-in-an-overload.md).
 
 Python and C are told `busy` for cold keys and full links too, and treat those alike. Go's client repeats such calls as before.
+
+[A later page](a-refused-call-waits-in-its-client.md) has such calls wait, where this one ends them.
