@@ -54,6 +54,7 @@ func (m *stateMachine) chainRoot() {
 }
 
 // runTwice reports whether both runs gave one root. What is too large to be undone runs once.
+// A flip beside what the first run wrote outlasts the undo, so that must give the root from before.
 func (m *stateMachine) runTwice(run func()) bool {
 	if len(m.unsettled) == 0 { // a tentative entry has its step already
 		m.store.BeginStep()
@@ -63,6 +64,9 @@ func (m *stateMachine) runTwice(run func()) bool {
 	first := m.store.Root()
 	if !m.store.UndoLast() {
 		return true
+	}
+	if m.store.Root() != m.State.Root {
+		return false
 	}
 	m.store.BeginStep()
 	run()

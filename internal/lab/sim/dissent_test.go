@@ -63,3 +63,26 @@ func TestGroupOfOneFindsAFlipWhileItAppliesAnEntry(t *testing.T) {
 		g.KeptItsEpoch()
 	})
 }
+
+// An undo takes back only what was written, so the second run meets this flip too.
+func TestGroupOfOneFindsAFlipBesideWhatItsFirstRunWrites(t *testing.T) {
+	tell(t, Options{Replicas: 1}, func(g *stage) {
+		g.AllowResets()
+		puts, flipped, owner := g.Fill(), false, g.nodes[0].stateMachine()
+		find[kv.Machine](owner).OnWrite = func(bool) {
+			if s, key := find[merkle.Store](owner), "k"+puts[0].key; !flipped {
+				s.Put([]byte(key+"\x00"), nil)
+				value, _ := s.Get([]byte(key))
+				value[len(value)-1] ^= 1
+				s.Delete([]byte(key + "\x00"))
+			}
+			flipped = true
+		}
+		g.put(g.nodes[0], "breaker/7")
+		g.Run(time.Second)
+		g.ConvergesWithin(bound)
+		g.Demand(flipped, "nothing flipped")
+		g.Reads(puts...)
+		g.KeptItsEpoch()
+	})
+}
