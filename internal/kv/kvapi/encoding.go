@@ -1,6 +1,9 @@
 package kvapi
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math/bits"
+)
 
 // AppendNumbers appends each as a varint.
 func AppendNumbers(to []byte, numbers ...int64) []byte {
@@ -32,13 +35,35 @@ func (r *Reader) Number() int64 {
 		r.Rest = r.Rest[1:]
 		return int64(n)
 	}
-	n, size := binary.Uvarint(r.Rest)
+	n, size := uvarint(r.Rest)
 	if size <= 0 {
 		*r = Reader{Broken: true}
 		return 0
 	}
 	r.Rest = r.Rest[size:]
 	return int64(n)
+}
+
+// uvarint is [binary.Uvarint], eight bytes at once. Each record has revisions and an owner, of three to ten.
+func uvarint(data []byte) (n uint64, size int) {
+	if len(data) < binary.MaxVarintLen64 {
+		return binary.Uvarint(data)
+	}
+	const more = 0x8080808080808080
+	n = binary.LittleEndian.Uint64(data)
+	ends := ^n & more
+	n &= (ends ^ (ends - 1)) &^ more
+	n = n&0x007f007f007f007f | n&0x7f007f007f007f00>>1
+	n = n&0x00003fff00003fff | n&0x3fff00003fff0000>>2
+	n = n&0x000000000fffffff | n&0x0fffffff00000000>>4
+	if ends != 0 {
+		return n, bits.TrailingZeros64(ends)/8 + 1
+	}
+	ninth, tenth := uint64(data[8]), uint64(data[9])
+	if tenth &= -(ninth >> 7); tenth > 1 {
+		return 0, 0
+	}
+	return n | ninth&0x7f<<56 | tenth<<63, 9 + int(ninth>>7)
 }
 
 // Bytes reads what AppendBytes wrote, without a copy.
