@@ -22,8 +22,9 @@ type page struct {
 	// keys holds each key, preceded by its length, in the order of insertion. An insertion
 	// therefore moves no other key, which may be long, and costs about the work that it is charged.
 	keys     []byte
-	shared   int    // the length of a prefix that all the keys have
-	children []page // unless it is a leaf: one for each entry, which has its first key
+	shared   int      // the length of a prefix that all the keys have
+	start    [32]byte // of the first of keys, so that a search need not fetch those for a short prefix
+	children []page   // unless it is a leaf: one for each entry, which has its first key
 
 	tallies []tally // one for each entry
 	seal    tally
@@ -153,7 +154,12 @@ func (p *page) key(i int) []byte {
 	return rest[lengthSize:][:binary.LittleEndian.Uint32(rest)]
 }
 
-func (p *page) prefix() []byte { return p.keys[lengthSize:][:p.shared] }
+func (p *page) prefix() []byte {
+	if p.shared <= len(p.start) {
+		return p.start[:p.shared]
+	}
+	return p.keys[lengthSize:][:p.shared]
+}
 
 // keyBytes returns the room that the keys of some entries take.
 func (p *page) keyBytes(from, to int) (size int) {
@@ -203,6 +209,9 @@ func (p *page) insert(i int, key []byte, slot uint32, t tally) {
 	p.tallies = slices.Insert(p.tallies, i, blankTally)
 	p.add(i, t-blankTally)
 	p.keys = append(binary.LittleEndian.AppendUint32(p.keys, uint32(len(key))), key...)
+	if len(p.entries) == 1 {
+		copy(p.start[:], key)
+	}
 	if shared != p.shared {
 		p.shared = shared
 		for j := range p.entries {
@@ -219,7 +228,7 @@ func (p *page) remove(i int) (removed tally) {
 	p.entries, p.tallies = slices.Delete(p.entries, i, i+1), slices.Delete(p.tallies, i, i+1)
 	if count := len(p.entries); p.keyBytes(0, count) < len(p.keys)/4*3 {
 		packed := (&page{entries: p.entries, keys: p.keys, tallies: p.tallies, seal: p.seal}).slice(0, count)
-		p.entries, p.keys, p.shared = packed.entries, packed.keys, packed.shared
+		p.entries, p.keys, p.shared, p.start = packed.entries, packed.keys, packed.shared, packed.start
 	}
 	return removed
 }

@@ -12,6 +12,21 @@ func (s *Store) prefetchSlot(slot uint32) {
 	}
 }
 
+// prefetchChange covers what a write asks about a slot, for the next Cut and for snapshots.
+func (s *Store) prefetchChange(slot uint32) {
+	prefetchAt(s.changed.slots.words, slot/64)
+	prefetchAt(s.changed.once.words, slot/64)
+	for _, p := range s.snapshots {
+		prefetchAt(p.blocks, slot)
+	}
+}
+
+func prefetchAt[T any](items []T, i uint32) {
+	if uint(i) < uint(len(items)) {
+		prefetch(items[i : i+1])
+	}
+}
+
 // prefetch starts to bring memory into the cache. Finding a key is a chain of a
 // dozen cache misses, and this lets some of them overlap.
 func prefetch[T any](items []T) {

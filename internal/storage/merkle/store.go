@@ -249,6 +249,7 @@ func (s *Store) lookUp(key []byte, spare *chunk) *chunk {
 	coming.fetchSome() // the processor fetches the rest while it hashes
 	c := spare
 	if s.run.on {
+		s.prefetchChange(slot)
 		c = s.makeRoom()
 	}
 	*c = s.prove(slot)
