@@ -288,6 +288,9 @@ func TestALostChunkJustAfterAnEpochCostsNoWriteOfThatEpoch(t *testing.T) {
 		"a roll call's": func(g *stage) { reboot(g.nodes...) },
 	}, func(g *stage, open func(*stage)) {
 		saved := g.Fill()
+		// A power cut may take back the entry that names the base, until that is committed. No checkpoint would then be left to salvage.
+		naming := g.Mark(g.leader()).Head.Position
+		g.Demand(g.RunUntil(time.Second, func() bool { return g.leader().view().Committed >= naming }), "the base is not committed")
 		g.AllowResets()
 		g.onMail = func(n *node, mail any) {
 			if apply, ok := mail.(protocol.Apply); ok && apply.Resets() {
