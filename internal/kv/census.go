@@ -36,8 +36,7 @@ type census struct {
 	// seen is of this pass, and found of the last.
 	seen, found absences
 	// usual is how many holders are missing or were late as a rule, times habitPasses.
-	usual  int
-	shared sharedNames
+	usual int
 }
 
 type holderSets struct{ renewing, inTouch, overdue, late uint64 }
@@ -61,16 +60,12 @@ func (c *census) take(t *Timers, elapsed time.Duration, epoch int64) {
 	for i := place(from); i < place(c.at); i++ {
 		timer := &t.timers[i]
 		if left := timer.left(t.now); timer.overdueAt > 0 && left > 0 && !timer.voted && timer.epoch == epoch {
-			if left > timer.reprieve {
-				c.note(timer, left-timer.reprieve)
-			}
-			t.reviewReprieve(int(i), left)
+			c.note(timer, left)
 		}
 	}
 	if c.at == censusPeriod {
 		c.seen.many, c.seen.wave = c.tally()
 		c.found = c.seen
-		c.shared.tally(len(t.timers))
 	}
 }
 
@@ -104,9 +99,6 @@ func (c *census) note(timer *timer, left time.Duration) {
 		sets.inTouch |= bit
 	}
 	if timer.late {
-		if sets.late&bit != 0 {
-			c.shared.noteLate(timer.owner)
-		}
 		sets.late |= bit
 	}
 }

@@ -125,10 +125,7 @@ func (c *Caller) HasRoom(size int) bool {
 		taken += limit/16 - ctl.heaviest.held[passing]
 	}
 	room := taken < limit/8 || taken+2*int64(size) < limit*3/4
-	if !room {
-		own.wanted = true
-		ctl.rounds.pressing.Store(true)
-	}
+	own.wanted = own.wanted || !room
 	return room
 }
 
@@ -219,11 +216,7 @@ func (ctl *Controller) review() {
 	now := ctl.config.Now()
 	dismissed := slices.DeleteFunc(ctl.list(), func(c *Caller) bool {
 		b := c.badge.Load()
-		keep := b.sound() && !b.outlived(now)
-		if keep {
-			ctl.pressIfEnding(b, now)
-		}
-		return keep
+		return b.sound() && !b.outlived(now)
 	})
 	var wanting []*principal
 	ctl.mutex.Lock()

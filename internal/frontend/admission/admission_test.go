@@ -64,8 +64,7 @@ func TestAnOverloadIsServedPromptlyFromItsBeginning(t *testing.T) {
 func TestAnOverloadIsServedFromAnyFigures(t *testing.T) {
 	scenes := map[string]scene{}
 	for _, n := range []int{math.MaxInt, math.MinInt, -1} {
-		d := time.Duration(n)
-		scenes[fmt.Sprint(n)] = scene{peak: 5, load: 2, arrival: 0.1, delay: 45, damaged: &Controller{n, d, d, d, d, d, d, d, n, n, n, n, true}}
+		scenes[fmt.Sprint(n)] = scene{peak: 5, load: 2, arrival: 0.1, delay: 45, damaged: damaged(func() int { return n })}
 	}
 	playAll(t, scenes, func(t *testing.T, p *play) {
 		if got := p.between(sceneBegins, sceneBegins+20_000); got.prompt < got.offered/3 || p.unwell() > 0 {
@@ -207,12 +206,10 @@ func TestTheLoadComesBackFromAnyState(t *testing.T) {
 		number := func() int {
 			return []int{0, -1, math.MaxInt, math.MinInt, random.Int(), random.IntN(1 << 14), int(random.Int64N(5e9))}[random.IntN(7)]
 		}
-		span := func() time.Duration { return time.Duration(number()) }
 		s := scene{
 			seed: seed, peak: 2 + 6*random.Float64(), load: 0.1 + 0.7*random.Float64(), arrival: 0.1, delay: 8 + random.IntN(60), clients: manner(random.IntN(2)),
-			damaged: &Controller{number(), span(), span(), span(), span(), span(), span(), span(), number(), number(), number(), 0, seed%2 == 0},
+			damaged: damaged(number),
 		}
-		s.damaged.stale = s.damaged.refused
 		s.peers = random.IntN(3)
 		s.usual, s.unread, s.admitted = s.load, random.IntN(int(20_000*s.peak)), random.IntN(16<<10)
 		scenes[fmt.Sprint(seed)] = s
@@ -224,9 +221,23 @@ func TestTheLoadComesBackFromAnyState(t *testing.T) {
 			p.lateIsWell = true
 		}
 		if well := p.wellAfter(sceneBegins, playEnds-giveUp); well > 10_000+2*backlog || p.replicas[0].Overloaded() {
-			t.Errorf("with %d ms of backlog it is well after %d ms, and ends as %+v", backlog, well, p.replicas[0])
+			t.Errorf("with %d ms of backlog it is well after %d ms, and ends as %+v", backlog, well, p.replicas[0].pressure)
 		} else {
 			t.Log("beyond twice the backlog:", well-2*backlog)
 		}
 	})
+}
+
+// damaged returns a controller whose every figure is drawn.
+func damaged(number func() int) *Controller {
+	span := func() time.Duration { return time.Duration(number()) }
+	share := func() float64 {
+		if n := number(); n > 0 && n < 1<<14 {
+			return float64(n) / (1 << 14)
+		}
+		return math.Float64frombits(uint64(number()))
+	}
+	g := gauge{span(), span(), span(), span(), span(), span(), span(), span(), share() * maxCalls, share() * maxCalls, ages{}, number(), number(), number()%2 == 0}
+	g.ages[uint(number())%uint(len(g.ages))] = uint32(number())
+	return &Controller{g, number(), share() / 2, number()}
 }

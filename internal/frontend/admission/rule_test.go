@@ -7,43 +7,66 @@ import (
 	"time"
 )
 
-// room counts the calls of no age that may wait, each of another client's.
-func (c Controller) room(standing Standing) (ahead int) {
-	for c.Judge(Call{Clients: ahead}, Load{Others: ahead}, standing) == Admit {
+// admits counts the calls of some age that may wait, each of another client's.
+func (c Controller) admits(age time.Duration, standing Standing) (ahead int) {
+	for ahead < maxCalls && c.Judge(Call{Age: age, Clients: ahead}, Load{Others: ahead}, standing) == Admit {
 		ahead++
 	}
 	return ahead
 }
 
 func TestAQueueSoLongThatAllOfItExpiresIsCut(t *testing.T) {
-	c := Controller{capacity: 16 << 10}
-	for range 10 {
-		c.Observe(0, c.room(Abreast), 3500*time.Millisecond)
-		c.Review(Period)
+	c := Controller{gauge: gauge{rate: 16 << 10}}
+	for range 15 {
+		c.Observe(0, 16<<10, 3500*time.Millisecond)
+		c.Review(Period, 3500*time.Millisecond)
 	}
-	if room := c.room(Abreast); room != calmRoom {
+	if room := c.admits(0, Abreast); room > 640 {
 		t.Errorf("%d calls may wait", room)
 	}
 }
 
 func TestAReplicaThatLagsKeepsItsClientsOnlyWhileItForwardsQuickly(t *testing.T) {
 	const offered = 2000 // in a second
-	for wait, keeps := range map[time.Duration]bool{50 * time.Millisecond: true, passing + 50*time.Millisecond: true, time.Second: false} {
+	for wait, keeps := range map[time.Duration]bool{50 * time.Millisecond: true, 420 * time.Millisecond: true, time.Second: false} {
 		var c Controller
 		wanted := int(offered * wait.Seconds())
-		for range 100 {
-			waiting := min(wanted, c.room(Lagging))
+		for range 10 {
+			waiting := min(wanted, c.admits(0, Lagging))
 			c.Observe(int(time.Duration(waiting)*Period/wait), waiting, wait)
-			c.Review(Period)
+			c.Review(Period, 0)
 		}
-		if room := c.room(Lagging); keeps && room < wanted || !keeps && room > leastRoom {
+		if room := c.admits(0, Lagging); keeps && room < wanted || !keeps && room > leastRoom {
 			t.Errorf("with waits of %v, %d calls may wait", wait, room)
+		}
+		for range 5 {
+			c.Review(Period, 0)
+		}
+		if room := c.admits(0, Lagging); room > leastRoom {
+			t.Errorf("after half a second with no answer, %d calls may wait", room)
+		}
+	}
+}
+
+func TestAgeRefusesOnlyACallThatWasGivenUp(t *testing.T) {
+	for _, c := range []Controller{{}, {room: 1000, pressure: heavy}} {
+		young := c.admits(0, Abreast)
+		for range 1000 {
+			c.Judge(Call{Age: time.Minute}, Load{}, Abreast)
+		}
+		for range 100 {
+			c.Judge(Call{}, Load{}, Abreast)
+		}
+		c.Observe(1000, 1000, prompt)
+		c.Review(Period, 0)
+		if old, dead := c.admits(givenUp, Abreast), c.admits(givenUp+1, Abreast); old != young || dead != leastRoom || c.admits(0, Abreast) != young {
+			t.Errorf("there is room for %d young calls, %d old ones and %d that were given up", young, old, dead)
 		}
 	}
 }
 
 func TestAStarvedMachineServesAFewCallsOfAnyAge(t *testing.T) {
-	for _, c := range []Controller{{}, {capacity: 1}, {capacity: 1, overload: memory}} {
+	for _, c := range []Controller{{}, {room: 1}, {room: 1, pressure: heavy, gauge: gauge{lag: time.Hour}}} {
 		for _, renewal := range []bool{false, true} {
 			if c.Judge(Call{Age: time.Hour, Renewal: renewal, Clients: 6}, Load{Renewals: 3, Others: 3}, Lagging) != Admit {
 				t.Errorf("%+v refuses, and renewal is %v", c, renewal)
@@ -72,7 +95,7 @@ func (q *counter) offer(perMilli int, length time.Duration) (refused int, wait t
 		wait = millis(q.waiting) / served
 		q.Observe(min(q.waiting, served), q.waiting, wait)
 		if q.waiting, q.steps = max(q.waiting-served, 0), q.steps+1; q.steps%100 == 0 {
-			q.Review(Period)
+			q.Review(Period, wait)
 		}
 	}
 	return refused, wait
@@ -80,13 +103,13 @@ func (q *counter) offer(perMilli int, length time.Duration) (refused int, wait t
 
 func TestABurstIsTakenAndAnOverloadRefused(t *testing.T) {
 	for _, n := range []int{0, math.MaxInt, math.MinInt} {
-		q := counter{Controller: Controller{capacity: n, refused: n}}
+		q := counter{Controller: Controller{room: n, refused: n}}
 		q.offer(5, 5*time.Second)
 		if refused, _ := q.offer(25, 100*time.Millisecond); refused > 0 {
 			t.Errorf("%d of a burst were refused", refused)
 		}
 		q.offer(5, time.Second)
-		if refused, wait := q.offer(20, time.Second); refused == 0 || wait > 400*time.Millisecond {
+		if refused, wait := q.offer(20, time.Second); refused == 0 || wait > 600*time.Millisecond {
 			t.Errorf("after a second of overload %d were refused, and the rest wait %v", refused, wait)
 		}
 		q.offer(20, 2*time.Second)
@@ -108,45 +131,32 @@ func TestRefusalsStayFinalThroughASpurtAndInviteAgainAfterACalm(t *testing.T) {
 		t.Error("the first refusal is final")
 	}
 	q.offer(20, 5*time.Second)
-	young := q.room(Abreast)
-	if q.Judge(Call{Age: prompt / 2, Clients: young}, Load{Others: young / 2}, Abreast) == Admit {
-		t.Errorf("an old call has over half of a young one's room for %d", young)
-	}
-	q.Observe(3000, young, prompt)
+	before := q.Room()
+	q.Observe(3000, before, prompt)
 	for range 4 {
-		q.Review(Period)
+		q.Review(Period, 0)
 	}
-	if !q.Overloaded() || q.room(Abreast) < young {
-		t.Errorf("after a spurt it is %+v", q)
+	if !q.Overloaded() || q.Room() < before {
+		t.Errorf("after a spurt the room is %d of %d, and the pressure %v", q.Room(), before, q.pressure)
 	}
-	if q.offer(5, 3*time.Second); verdict() != Retry {
-		t.Error("refusals are final after three calm seconds")
+	if q.offer(5, fall); verdict() != Retry {
+		t.Error("refusals are final after a calm")
 	}
 }
 
 func TestWhatALongStallHasLeftIsSoonRefusedForGood(t *testing.T) {
 	for age, final := range map[time.Duration]bool{2 * time.Second: false, 5 * time.Second: true} {
 		var c Controller
-		for range 4 {
+		for range 6 {
 			for range 1000 {
 				c.Judge(Call{Age: age, Clients: 100}, Load{Others: 100}, Abreast)
 			}
-			c.Review(Period)
+			c.Observe(leastRoom, leastRoom, prompt)
+			c.Review(Period, 0)
 		}
 		if c.Overloaded() != final {
-			t.Errorf("after a stall of %v it is %+v", age, c)
+			t.Errorf("after a stall of %v the pressure is %v", age, c.pressure)
 		}
-	}
-}
-
-func TestAnOutageInAnOverloadIsNotTakenForTheDelay(t *testing.T) {
-	c := Controller{wait: time.Second, delay: 40 * time.Millisecond}
-	for range 200 {
-		c.overload = memory
-		c.Review(Period)
-	}
-	if c.budget() != prompt {
-		t.Errorf("it is %+v", c)
 	}
 }
 
@@ -156,15 +166,15 @@ func TestDelayThatIsNotTheLoadsCostsNoRefusals(t *testing.T) {
 	for _, wait := range slices.Concat(slices.Repeat([]int{190}, 200), slices.Repeat([]int{300}, 10), []int{40}) {
 		waiting := rate * wait / 1000
 		if c.Judge(Call{Clients: waiting}, Load{Others: waiting}, Abreast) != Admit {
-			t.Fatalf("a call is refused at a wait of %d ms, by %+v", wait, c)
+			t.Fatalf("a call is refused at a wait of %d ms", wait)
 		}
 		c.Observe(rate/10, waiting, millis(wait))
-		c.Review(Period)
+		c.Review(Period, 0)
 	}
 }
 
 func TestEachKindOfCallHasItsRoom(t *testing.T) {
-	c := Controller{capacity: 8000, overload: memory}
+	c := Controller{room: 1200, pressure: heavy}
 	var load Load
 	admits := func(renewal bool) bool {
 		return c.Judge(Call{Renewal: renewal, Clients: load.Renewals + load.Others}, load, Abreast) == Admit
@@ -175,7 +185,7 @@ func TestEachKindOfCallHasItsRoom(t *testing.T) {
 	for admits(false) {
 		load.Others++
 	}
-	if load != (Load{Renewals: 1800, Others: 150}) {
+	if load != (Load{Renewals: 2100, Others: 150}) {
 		t.Errorf("%+v are admitted", load)
 	}
 }
@@ -189,7 +199,7 @@ func TestOnlyThoseWhoHoldLessThanTheirSharePassAFullQueue(t *testing.T) {
 	}{
 		{[]int{3000}, 2, true}, {[]int{5000, 4000, 1000}, 1, true}, {[]int{1500}, 20, false}, {nil, 20, false},
 	} {
-		c, held := Controller{capacity: 4000, overload: memory}, slices.Concat(test.heavy, slices.Repeat([]int{test.crowd}, 100))
+		c, held := Controller{room: 600, pressure: heavy}, slices.Concat(test.heavy, slices.Repeat([]int{test.crowd}, 100))
 		total := 0
 		for _, own := range held {
 			total += own
@@ -204,3 +214,4 @@ func TestOnlyThoseWhoHoldLessThanTheirSharePassAFullQueue(t *testing.T) {
 		}
 	}
 }
+

@@ -18,6 +18,11 @@ type scene struct {
 	pause, outage int
 	// jitter is the mean of the outages that come three times a second.
 	jitter float64
+	// The group also stands still for stall in every stallEvery.
+	stall, stallEvery int
+	// age is the mean of what the loop's laps add to the bound on a call's age. If hidden is set, the group's queue cannot be timed.
+	age    int
+	hidden bool
 	// burst multiplies the load in the first tenth of each second. flood is the load of one more client.
 	burst, flood float64
 	floodRenews  bool
@@ -69,8 +74,8 @@ type socket struct {
 	since, heard int
 }
 
-// A tally counts the calls that fell due in some span.
-type tally struct{ offered, served, prompt, renewals, renewalsServed, renewalsPrompt float64 }
+// A tally counts the calls that fell due in some span, and the refusals in it.
+type tally struct{ offered, served, prompt, renewals, renewalsServed, renewalsPrompt, refusals float64 }
 
 type play struct {
 	scene
@@ -92,6 +97,8 @@ type play struct {
 	renewed [playEnds / 100]int
 	// read counts the calls, but for renewals, that were admitted in each second.
 	read [playEnds / 1000]int
+	// queued is the least that a call has waited in the queue since the last review, or negative if none has left it.
+	queued int
 	// renewalsRefused counts those that were not admitted in the outage.
 	renewalsRefused int
 }
@@ -142,6 +149,7 @@ func (p *play) rescue(c *call) {
 }
 
 func (p *play) refuse(c *call, verdict Verdict) {
+	p.tallies[p.now/100].refusals++
 	switch c.copies, c.refusals = c.copies-1, c.refusals+1; {
 	case c.flood:
 	case verdict == Refuse, c.refusals > 100:
@@ -221,6 +229,9 @@ func (p *play) readSockets(credit float64) {
 // judge knows only a bound on the calls' age.
 func (p *play) judge(s *socket) {
 	age := millis(min(2*(p.now-s.since)+1, p.now-s.heard))
+	if p.age > 0 {
+		age += millis(p.age/2 + p.random.IntN(p.age))
+	}
 	if len(p.line) > 0 {
 		age = max(age, millis(p.now-p.line[0].since))
 	}
@@ -232,7 +243,11 @@ func (p *play) judge(s *socket) {
 		// Each call but the flood's is of another client.
 		flooding := s.at.flooding.Renewals + s.at.flooding.Others
 		clients := s.at.waiting.Renewals + s.at.waiting.Others - flooding + min(flooding, 1)
-		if verdict := s.at.Judge(Call{age, c.renewal, own, clients}, s.at.waiting, Abreast); verdict == Admit {
+		verdict := s.at.Judge(Call{age, c.renewal, own, clients}, s.at.waiting, Abreast)
+		if verdict == Admit && !c.renewal && s.at.waiting.Renewals+s.at.waiting.Others >= 18<<10 { // the batcher's limit on memory
+			verdict = Retry
+		}
+		if verdict == Admit {
 			p.admit(c, s.at)
 		} else if p.refuse(c, verdict); c.renewal && p.now < sceneBegins+p.outage {
 			p.renewalsRefused++
@@ -247,6 +262,9 @@ func (p *play) serve() {
 	batch := p.queue[:count]
 	if p.queue, p.credit = p.queue[count:], min(p.credit-float64(count)*(1-p.arrival), 1); count == 0 {
 		return
+	}
+	if waited := p.now - batch[count-1].admitted; p.queued < 0 || waited < p.queued {
+		p.queued = waited
 	}
 	p.in(p.delay*3/4+p.random.IntN(p.delay/2), func() {
 		for i := range p.replicas {
@@ -321,6 +339,9 @@ func (s scene) play() *play {
 		} else if p.random.IntN(333) == 0 {
 			silent += int(p.random.ExpFloat64() * s.jitter)
 		}
+		if s.stallEvery > 0 && since > 0 && p.now < sceneEnds && since%s.stallEvery == 0 {
+			silent += s.stall
+		}
 		for owed += p.offer(); owed >= 1 && p.now < playEnds-giveUp; owed-- {
 			p.begin()
 		}
@@ -348,10 +369,15 @@ func (s scene) play() *play {
 			p.serve()
 		}
 		if p.now-reviewed >= 100 {
-			for i := range p.replicas {
-				p.replicas[i].Review(millis(p.now - reviewed))
+			if s.hidden && !outage {
+				p.queued = 0
+			} else if p.queued < 0 && len(p.queue) > 0 {
+				p.queued = p.now - p.queue[0].admitted
 			}
-			if outage {
+			for i := range p.replicas {
+				p.replicas[i].Review(millis(p.now-reviewed), millis(p.queued))
+			}
+			if p.queued = -1; outage {
 				p.expire()
 			}
 			reviewed = p.now
@@ -364,7 +390,7 @@ func (s scene) play() *play {
 func (p *play) between(from, to int) (sum tally) {
 	for _, t := range p.tallies[from/100 : to/100] {
 		sum = tally{sum.offered + t.offered, sum.served + t.served, sum.prompt + t.prompt,
-			sum.renewals + t.renewals, sum.renewalsServed + t.renewalsServed, sum.renewalsPrompt + t.renewalsPrompt}
+			sum.renewals + t.renewals, sum.renewalsServed + t.renewalsServed, sum.renewalsPrompt + t.renewalsPrompt, sum.refusals + t.refusals}
 	}
 	return sum
 }

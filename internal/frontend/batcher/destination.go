@@ -1,6 +1,8 @@
 package batcher
 
 import (
+	"time"
+
 	"github.com/keelhaul/keelhaul/internal/frontend/admission"
 	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
@@ -23,6 +25,8 @@ type Condition struct {
 	Repairing bool
 	// Applying is set while committed writes wait for the state machine.
 	Applying bool
+	// Queued is the least that batches have lately waited in its queues. Round trips and syncs are none.
+	Queued time.Duration
 }
 
 // An Outlet takes the batches of one [Batcher.Cut]. No method may block, or call the batcher.

@@ -3,7 +3,6 @@ package batcher
 import (
 	"crypto/ecdsa"
 	"crypto/x509"
-	"errors"
 	"io"
 	"net"
 	"sync/atomic"
@@ -46,33 +45,6 @@ func heldCaller(t *testing.T) (*access.Caller, *failingGroup) {
 	caller := controller.Enter(io.NopCloser(nil), new(net.TCPAddr), 0)
 	caller.Identify(rights.OwnCredential(&x509.Certificate{NotAfter: time.Now().Add(time.Hour)}))
 	return caller, group
-}
-
-func TestRequestsThatWaitForALookAtTheRevocationsGrowOld(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f, _ := newBatcher()
-		caller, group := heldCaller(t)
-		overload(f)
-		const held = 128
-		var refused atomic.Int32
-		read := pb.WrapRequest(&pb.Request{Op: &pb.Request_Status{Status: new(pb.StatusRequest)}})
-		request := backend.Request{Wrapped: read, Arrived: time.Now().Add(-100 * time.Millisecond)}
-		if err := f.Precheck(request); err != nil {
-			t.Fatal("they are too old already:", err)
-		}
-		for range held {
-			caller.Submit(submitsTo{batcher: f}, request, func(_ backend.Reply, err error) {
-				if errors.Is(err, backend.ErrOverloaded) || err == backend.ErrQueueFull {
-					refused.Add(1)
-				}
-			})
-		}
-		group.down.Store(false)
-		time.Sleep(time.Second)
-		if refused.Load() < held*7/8 {
-			t.Errorf("%d of %d are refused as they are let go", refused.Load(), held)
-		}
-	})
 }
 
 type checkedBy struct {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/frontend/admission"
@@ -163,4 +164,29 @@ func TestRenewalsPassAFullQueueAndLeaveFirst(t *testing.T) {
 			t.Errorf("beside writes of %d bytes the first batch is not renewals and then writes", size)
 		}
 	}
+}
+
+func TestOnlyAWaitInAQueueCountsAsOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, h := newBatcher()
+		period := func(cut bool) time.Duration {
+			b.Submit(backend.Request{}, ignore)
+			if cut {
+				h.cut(b, time.Now())
+			}
+			time.Sleep(admission.Period)
+			b.Expire(time.Now())
+			return b.admission.Queue()
+		}
+		if period(true); period(true) != 0 {
+			t.Error("batches that await their replies count")
+		}
+		h.condition.Queued = time.Millisecond
+		if period(false); period(false) != 2*admission.Period+time.Millisecond {
+			t.Error("a queue that nothing leaves is", b.admission.Queue())
+		}
+		if got := period(true); got != time.Millisecond {
+			t.Error("a queue that has emptied is", got)
+		}
+	})
 }

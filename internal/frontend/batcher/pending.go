@@ -66,6 +66,9 @@ func (b *Batcher) Cut(out Outlet, now time.Time) (more bool) {
 			if givenUp, q.givenUp = append(givenUp, q.givenUp...), nil; len(calls) == 0 {
 				break
 			}
+			if waited := now.Sub(calls[len(calls)-1].arrived); !q.left || waited < q.least {
+				q.least, q.left = waited, true
+			}
 			ticket, bytes := out.Send(Batch{ReadOnly: readOnly, MaxBytes: size, calls: calls})
 			b.pending[ticket] = &pendingBatch{calls: calls, others: count, readOnly: readOnly, bytes: bytes, waiting: b.requests(), gathered: q.since, sent: now}
 			if q.empty() || count < room || room >= maxCalls { // calls that the window holds back must expire

@@ -44,9 +44,7 @@ func (l *Listener) shakeHands(s *socket) (_ *tls.Conn, isGRPC bool, err error) {
 		h.refusal = err
 	}
 	if source := access.SourceOf(s.RemoteAddr()); err == nil && h.refusal == nil {
-		if l.turns.note(source, proven); h.waited > longWait {
-			s.address.Caller.NoteNeglected()
-		}
+		l.turns.note(source, proven)
 		if s.address.Caller.Operator() {
 			l.doorman.noteOperator(source)
 		}
@@ -107,9 +105,8 @@ type handshake struct {
 	closed   <-chan struct{}
 	expired  <-chan time.Time
 	inTurn   bool
-	// steps counts its turns, and waited is its time in the queue for them.
-	steps  int
-	waited time.Duration
+	// steps counts its turns.
+	steps int
 	// allowance is what may yet be read.
 	allowance int
 	// shown is the client's certificate, which yields a credential or a refusal. The client
@@ -146,8 +143,7 @@ func (h *handshake) read(s *socket, buffer []byte) (int, error) {
 	}
 	h.inTurn = true
 	h.steps++
-	l.idleness.await()
-	if h.waited += time.Since(queued); time.Since(queued) > shortWait && s.Presence() == backend.Gone {
+	if l.idleness.await(); time.Since(queued) > shortWait && s.Presence() == backend.Gone {
 		return 0, errGivenUp
 	}
 	return n, nil
@@ -158,8 +154,6 @@ const (
 	usualSteps = 8
 	// A client that has hung up within shortWait has not tired of waiting, and may have left a refusal to report.
 	shortWait = 100 * time.Millisecond
-	// One that has waited for longWait shows that others may be waiting for longer than their leases last.
-	longWait = time.Second
 )
 
 var errGivenUp = errors.New("the client left while its handshake waited for a turn")

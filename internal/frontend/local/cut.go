@@ -21,6 +21,7 @@ func (b *Backend) Cut(mail []any, view *consensus.View, now time.Time) (_ []any,
 	b.mu.Lock()
 	held := b.held
 	b.held = nil
+	b.unsealed.look(view, now)
 	b.mu.Unlock()
 	for _, batch := range held {
 		if !b.Abandoned(batch.Ticket) {

@@ -40,6 +40,8 @@ type Host interface {
 	Park(wrapped []byte, resume func(refusal error))
 	// Backlogged returns the seats whose links are still sending earlier batches.
 	Backlogged() protocol.Seats
+	// Queued is how long frames wait on their way to the peers and back, beyond the round trip itself.
+	Queued() time.Duration
 	// SendForward sends a frame to another seat's OnForward, and reports whether it could.
 	SendForward(to protocol.Seat, frame []byte) bool
 }
@@ -55,6 +57,8 @@ type Backend struct {
 	seal   atomic.Pointer[encodedSeal]
 	listed atomic.Pointer[listing]
 	outage backend.Outage[consensus.View]
+	// queued is [batcher.Condition.Queued].
+	queued atomic.Int64
 
 	// The batcher calls in with its own mutex held, so nobody may call the batcher with this one held.
 	mu sync.Mutex
@@ -70,6 +74,7 @@ type Backend struct {
 	parted    map[forwarder]partedReplies
 	arriving  map[protocol.Nonce][]byte
 	lag       lag
+	unsealed  unsealed
 	followers []func([]byte)
 }
 
@@ -99,7 +104,7 @@ func (b *Backend) Refusal() error {
 // Condition implements [batcher.Destination].
 func (b *Backend) Condition() batcher.Condition {
 	view := b.host.View()
-	c := batcher.Condition{Repairing: view.State == consensus.StateRepairing, Applying: view.Committed > view.Applied.Position}
+	c := batcher.Condition{Repairing: view.State == consensus.StateRepairing, Applying: view.Committed > view.Applied.Position, Queued: time.Duration(b.queued.Load())}
 	if b.Lagging() {
 		c.Standing, c.Repairing = admission.Lagging, true
 	} else if view.Ahead != 0 {
@@ -215,6 +220,7 @@ func (b *Backend) Expire(now time.Time) {
 	closed := b.Closed()
 	b.mu.Lock()
 	b.lag.review(b.host.View(), now)
+	unapplied := b.unsealed.take(now)
 	b.expireParts(now)
 	for ticket, g := range b.guests {
 		if closed || now.Sub(g.since).Abs() > batcher.ReplyTimeout {
@@ -223,6 +229,7 @@ func (b *Backend) Expire(now time.Time) {
 	}
 	arriving := slices.Collect(maps.Keys(b.arriving))
 	b.mu.Unlock()
+	b.queued.Store(int64(unapplied + b.host.Queued()))
 	b.Batcher.Expire(now)
 	for _, ticket := range append(late, slices.DeleteFunc(arriving, b.awaits)...) {
 		b.complete(ticket, nil, nil, batcher.ErrUnanswered)

@@ -31,6 +31,7 @@ func (h *host) View() *consensus.View      { return &h.view }
 func (h *host) Post(mail any)              { h.posted = append(h.posted, mail) }
 func (h *host) Offer(mail protocol.Event)  { h.Post(mail) }
 func (h *host) Backlogged() protocol.Seats { return h.backlogged }
+func (h *host) Queued() time.Duration      { return 0 }
 func (h *host) Admits([]byte) bool         { return !h.cold }
 func (h *host) Wake()                      {}
 
