@@ -2,7 +2,7 @@
 
 2027-01-09
 
-*Since then* [the drains have changed](drain-a-third-of-the-queue.md), and that page has later runs. The 69% and 76% below were single runs, and did not hold.
+*Since then* this rule has been [replaced](refuse-only-for-a-queue.md). Before that, [the drains changed](drain-a-third-of-the-queue.md), and that page has later runs. The 69% and 76% below were single runs, and did not hold.
 
 **Problem.** Offered twice its peak by hasty clients, a group answered under 1% of that peak within 300 ms. After a stall of 5 s at 90% of its peak it did not come back in 17 s.
 We had [blamed the rig](../results/2027-01-08-after-all-nine-are-starved.md). But the server collapses by itself: the real queue is in the sockets, where no call had an age, and [the last rule's model](bear-a-queue-until-it-lasts.md) had no sockets.

@@ -5,6 +5,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 )
 
 // grid draws scenes from every combination of capacities, waits, ages, stalls, clients and starting states.
@@ -80,4 +82,15 @@ func TestEveryOverloadEnds(t *testing.T) {
 			t.Errorf("from %d ms on: %+v", from, got)
 		}
 	})
+}
+
+// Replicas' shares of the answers vary, so one takes a fall of its own for a sign that the group is only slow.
+func TestKnownBugASharedQueueThatIsNotTimedOutlastsItsLoad(t *testing.T) {
+	t.Parallel()
+	var wrong error
+	p := scene{seed: 51, peers: 8, peak: 3, load: 3, usual: 0.25, arrival: 0.1, delay: 8, slower: 325, hidden: true}.play()
+	if got := p.between(sceneEnds+6500, playEnds); got.served < got.offered {
+		wrong = fmt.Errorf("%.0f of %.0f calls are served", got.served, got.offered)
+	}
+	knownbug.Shows(t, wrong)
 }

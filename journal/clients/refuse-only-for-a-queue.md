@@ -1,0 +1,63 @@
+# Time the queues themselves, and refuse only while one stands
+
+2027-01-10
+
+**Problem.** [The last rule](one-rule-for-overload.md) judged by the whole wait, in which a slow group and a full one look the same. It [refused calls with no queue](../bugs/calls-were-refused-with-no-queue.md), and could keep its own overload going.
+
+**How we knew.** Calm runs on separate machines had up to 18% refused, where the release before refused none. A review of the design showed both defects in a model.
+
+**Options.**
+
+1. [Two small cures](two-small-cures-for-the-budget.patch), against `b4ced4d7`: the learnt delay follows the wait under load, and the first 110 ms of a call's age are free.
+2. Time the queues, and limit the room only while their least wait stays high, as CoDel does.
+
+Two tests draw 150 scenes each from a grid: capacities, one to nine replicas, delays of 8 to 370 ms, ages, stalls, pauses, outages, two kinds of client, and damaged controllers.
+One offers a load under the capacity, and wants no failure from 5 s after the trouble. The other offers up to three times the capacity, and wants none from 5 s after that ends.
+
+| scenes that fail | under the capacity | after an overload | with over 1% of calls failing |
+| --- | --- | --- | --- |
+| `b4ced4d7` | 50 | 16 | 57 |
+| the two cures | 40 | 2 | 30 |
+| **timed queues** | 0 | 0 | 0 |
+| the same, on 300 other draws | 2 | 1 | 2 |
+
+We tuned the new rule on the first draws, so the last row is the fair one. In one of its three scenes, two copies of each call just fill the group, and all are answered late.
+In one, hasty clients offer 86% of a group that takes 200 ms, and 5% fail. The third is [an open bug](../../docs/LIMITS.md#load-and-thin-links).
+
+RIG
+
+**Choice.** The second. Four queues are timed, each by its least wait in a period of 0.1 s:
+
+| queue | how |
+| --- | --- |
+| the sockets | the age of the youngest calls but a sixteenth, less 40 ms, since an age is only a bound |
+| the batcher, also while it waits for a leader or a window | the wait of each batch's last call |
+| the state machines | from an entry's commit to its seal. Votes and confirmations travel together, so that holds no round trip or sync. |
+| the links | the kernel's round trip less its least, to the nearer half of the peers |
+
+A queue stands once their sum has been over 50 ms for 0.3 s. The room is then what Little's law gives for a target of 500 ms. Once refusals have lasted they are final, and the target is 200 ms, falling to 50 as the share refused rises to 30%.
+That share is what tells a group at 95% of its capacity from one that is held there by refusals: their queues are the same.
+
+**Wrong guesses.**
+
+- **That CoDel's entry would do:** no limit until the least wait has been over the target for half a second. What is admitted cannot be dropped, and at three times the peak 5 s of work were in by then. The limit must begin when the queue does.
+- **That the room could follow each period's queue.** It did well in the model. On the rig it swung between 32 and 1,600 twice a second, since real queues have spikes of 100 to 300 ms. 43 to 63% of renewals were prompt, and after one stall the overload did not end.
+  Now a review moves it by 15% of what it is off. Sockets that are behind take room call by call, which leaves nothing to regrow.
+- **That age need matter only to calls that were given up.** While the sockets' queue stands, a late call has less room than a fresh one. Otherwise age counts only from 3 s, and never against others.
+- **That every queue can be timed.** Costly reads wait where no entry does. So what the whole wait has grown by also counts, beyond 500 ms. That brings back a little of the old question, and the open bug with it.
+- That the rate could be bounded by the calls that wait. It then fell to a tenth while a backlog drained.
+- That renewals could have a fixed 150 ms of room. A flood of them then took a fifth of the others' calls.
+
+## What went, and what stays
+
+Eight rules could refuse a call for load here, and five can now.
+
+| before | now |
+| --- | --- |
+| a budget of 1 s for age and work; a queue of 370 ms; a budget of 150 ms in an overload; the drains | one room, while a queue stands |
+| age takes room from calls; and from renewals | sockets that are behind take room; a call that was given up |
+| a gateway's age, less what is excused | |
+| a replica that lags and is slow | the same, or if it answers nothing |
+| | what cannot be timed |
+
+The code is no shorter: it has about as many fields and constants, and 90 more lines that time the queues. Renewals' own room, a flood's share, the limits on memory and the slow start of costly writes stay.
