@@ -1,8 +1,8 @@
 # Drain the queue to a third whenever waits stay near the budget
 
-*Since then* this rule has been [replaced](refuse-only-for-a-queue.md).
-
 2027-01-10
+
+*Since then* this rule has been [replaced](refuse-only-for-a-queue.md).
 
 **Problem.** A group that took 135 to 170 ms by itself never left an overload. [The rule](one-rule-for-overload.md) took that delay for its queue, and so admitted less and less.
 

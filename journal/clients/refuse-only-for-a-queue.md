@@ -33,7 +33,7 @@ RIG
 | the sockets | the age of the youngest calls but a sixteenth, less 40 ms, since an age is only a bound |
 | the batcher, also while it waits for a leader or a window | the wait of each batch's last call |
 | the state machines | from an entry's commit to its seal. Votes and confirmations travel together, so that holds no round trip or sync. |
-| the links | the kernel's round trip less its least, to the nearer half of the peers |
+| the links | the kernel's round trip less its least, to the nearer half of the peers. What lasts outside an overload is taken for a longer path. |
 
 A queue stands once their sum has been over 50 ms for 0.3 s. The room is then what Little's law gives for a target of 500 ms. Once refusals have lasted they are final, and the target is 200 ms, falling to 50 as the share refused rises to 30%.
 That share is what tells a group at 95% of its capacity from one that is held there by refusals: their queues are the same.
@@ -45,6 +45,7 @@ That share is what tells a group at 95% of its capacity from one that is held th
   Now a review moves it by 15% of what it is off. Sockets that are behind take room call by call, which leaves nothing to regrow.
 - **That age need matter only to calls that were given up.** While the sockets' queue stands, a late call has less room than a fresh one. Otherwise age counts only from 3 s, and never against others.
 - **That every queue can be timed.** Costly reads wait where no entry does. So what the whole wait has grown by also counts, beyond 500 ms. That brings back a little of the old question, and the open bug with it.
+- That [one floor under all queues](a-floor-under-all-queues.patch) could mend any wait that is wrongly taken for one, after 3 s of cuts in vain. A real queue also stays a little over its target for so long, and three times the peak then served 1% in time.
 - That the rate could be bounded by the calls that wait. It then fell to a tenth while a backlog drained.
 - That renewals could have a fixed 150 ms of room. A flood of them then took a fifth of the others' calls.
 

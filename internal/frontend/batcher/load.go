@@ -84,3 +84,10 @@ func (b *Batcher) Wait() time.Duration {
 	defer b.mu.Unlock()
 	return b.admission.Wait()
 }
+
+// Overloaded reports whether refusals have lasted.
+func (b *Batcher) Overloaded() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.admission.Overloaded()
+}

@@ -75,6 +75,7 @@ type Backend struct {
 	arriving  map[protocol.Nonce][]byte
 	lag       lag
 	unsealed  unsealed
+	linkFloor linkFloor
 	followers []func([]byte)
 }
 
@@ -218,7 +219,9 @@ func (b *Backend) complete(ticket protocol.Nonce, replies [][]byte, seal []byte,
 func (b *Backend) Expire(now time.Time) {
 	var late []protocol.Nonce
 	closed := b.Closed()
+	onLinks, overloaded := b.host.Queued(), b.Overloaded()
 	b.mu.Lock()
+	onLinks = b.linkFloor.above(onLinks, overloaded)
 	b.lag.review(b.host.View(), now)
 	unapplied := b.unsealed.take(now)
 	b.expireParts(now)
@@ -229,7 +232,7 @@ func (b *Backend) Expire(now time.Time) {
 	}
 	arriving := slices.Collect(maps.Keys(b.arriving))
 	b.mu.Unlock()
-	b.queued.Store(int64(unapplied + b.host.Queued()))
+	b.queued.Store(int64(unapplied + onLinks))
 	b.Batcher.Expire(now)
 	for _, ticket := range append(late, slices.DeleteFunc(arriving, b.awaits)...) {
 		b.complete(ticket, nil, nil, batcher.ErrUnanswered)

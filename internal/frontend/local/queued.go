@@ -55,3 +55,19 @@ func (u *unsealed) take(now time.Time) time.Duration {
 	u.looked = false
 	return u.least
 }
+
+// A linkFloor is the part of the links' wait that is no queue. The kernel keeps a least round trip for minutes,
+// so a path that has become longer looks like a full one, and would keep an overload going.
+//
+// Restored: it is never above the wait, and rises towards it.
+type linkFloor time.Duration
+
+// above returns the rest of a period's wait. The floor reaches that in a few seconds, or in an overload in about a minute.
+func (f *linkFloor) above(wait time.Duration, overloaded bool) time.Duration {
+	floor, periods := min(max(time.Duration(*f), 0), wait), time.Duration(32)
+	if overloaded {
+		periods = 512
+	}
+	*f = linkFloor(floor + (wait-floor)/periods)
+	return wait - floor
+}

@@ -34,3 +34,23 @@ func TestOnlyEntriesThatAlwaysWaitToBeAppliedMakeAQueue(t *testing.T) {
 		}
 	}
 }
+
+func TestAPathThatHasBecomeLongerIsNoQueueForLong(t *testing.T) {
+	const longer, queue = 200 * time.Millisecond, 80 * time.Millisecond
+	floor := linkFloor(-1 << 62)
+	after := func(periods int, wait time.Duration, overloaded bool) (above time.Duration) {
+		for range periods {
+			above = floor.above(wait, overloaded)
+		}
+		return above
+	}
+	if got := after(100, longer, false); got > longer/20 {
+		t.Error("after ten calm seconds it counts for", got)
+	}
+	if got := after(100, longer+queue, true); got < queue*3/4 {
+		t.Error("after ten seconds of overload a queue counts for", got)
+	}
+	if after(1, 0, true); after(1, queue, true) != queue {
+		t.Error("the floor does not fall")
+	}
+}
