@@ -46,6 +46,9 @@ That share is what tells a group at 95% of its capacity from one that is held th
 - **That age need matter only to calls that were given up.** While the sockets' queue stands, a late call has less room than a fresh one. Otherwise age counts only from 3 s, and never against others.
 - **That every queue can be timed.** Costly reads wait where no entry does. So what the whole wait has grown by also counts, beyond 500 ms. That brings back a little of the old question, and the open bug with it.
 - That [one floor under all queues](a-floor-under-all-queues.patch) could mend any wait that is wrongly taken for one, after 3 s of cuts in vain. A real queue also stays a little over its target for so long, and three times the peak then served 1% in time.
+- **That a queue of 200 ms is short enough.** After a power cut on nine separate machines, short of processor time, the group took 200 ms by itself. Waits swung between 240 and 350 ms, 38% of calls were copied, and 60 to 75% were served.
+  So the target now leaves the whole wait under 250 ms where it can, and a room that has grown idle is cut at once. In a model of that group at 90% of its capacity, 78% were served and 57% prompt; 80 and 61 with the first change, and 83 and 68 with both.
+  An overload that takes 8 s to end, and not 4, gave 87 and 75, but then refused loads that fitted in 3 scenes of the grid.
 - That the rate could be bounded by the calls that wait. It then fell to a tenth while a backlog drained.
 - That renewals could have a fixed 150 ms of room. A flood of them then took a fifth of the others' calls.
 

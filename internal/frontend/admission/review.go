@@ -8,6 +8,8 @@ import (
 const (
 	// The target is patient. In an overload it is mild, and falls to prompt as the pressure rises to heavy.
 	patient, mild, prompt = 500 * time.Millisecond, 200 * time.Millisecond, 50 * time.Millisecond
+	// It is no longer than leaves the whole wait under uncopied, unless that would be under prompt.
+	uncopied = 250 * time.Millisecond
 	// An overload is a pressure of at least final.
 	final, heavy = 0.03, 0.3
 	// Refusals bring it there in onset, or in a third of that if they outnumber the answers.
@@ -28,7 +30,8 @@ func (c *Controller) target() time.Duration {
 	if !c.Overloaded() {
 		return patient
 	}
-	return mild - time.Duration(float64(mild-prompt)*min(c.pressure/heavy, 1))
+	most := prompt + bound(uncopied-(c.wait-c.queued)-prompt, mild-prompt)
+	return most - time.Duration(float64(most-prompt)*min(c.pressure/heavy, 1))
 }
 
 // Review ends a period. Queued is the least that a call has waited in it, in the queues between its admission and its answer.
@@ -73,7 +76,7 @@ func (c *Controller) nextRoom(room int, refused bool) int {
 	case c.lag > mild: // Next to nothing is admitted anyway, which says nothing of the room.
 		return room
 	case c.Queue() > target:
-		return min(room-part(bound(-off, room/2), gain), 2*fitting(c.wait))
+		return min(room-part(bound(-off, room/2), gain), fitting(c.wait))
 	case refused: // Calls come in bursts, so the room is seldom full, and the rate alone would never raise it.
 		return room + max(part(off, gain), 1+part(room, 0.04*(1-c.Queue().Seconds()/target.Seconds())))
 	}
