@@ -214,4 +214,3 @@ func TestOnlyThoseWhoHoldLessThanTheirSharePassAFullQueue(t *testing.T) {
 		}
 	}
 }
-

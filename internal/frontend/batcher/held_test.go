@@ -47,6 +47,23 @@ func heldCaller(t *testing.T) (*access.Caller, *failingGroup) {
 	return caller, group
 }
 
+func TestTheWaitForALookAtTheRevocationsIsNoQueueInTheSockets(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, _ := newBatcher()
+		caller, group := heldCaller(t)
+		read := pb.WrapRequest(&pb.Request{Op: &pb.Request_Status{Status: new(pb.StatusRequest)}})
+		const age = 10 * time.Millisecond
+		caller.Submit(submitsTo{batcher: f}, backend.Request{Wrapped: read, Arrived: time.Now().Add(-age)}, ignore)
+		group.down.Store(false)
+		time.Sleep(time.Second)
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if calls := f.queues[writes].calls; len(calls) != 1 || calls[0].arrived.Sub(calls[0].began) != age {
+			t.Errorf("these were let go: %+v", calls)
+		}
+	})
+}
+
 type checkedBy struct {
 	submitsTo
 }
