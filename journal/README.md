@@ -218,6 +218,7 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [Whatever is long crosses a gateway's link in slices](clients/whatever-is-long-crosses-a-gateways-link-in-slices.md) | A link had one queue of whole messages, and fixed times for things whose size the link decides. |
 | [A refused call waits in its client](clients/a-refused-call-waits-in-its-client.md) | A client with no retry to spare ended a call at its first refusal, though the call had 30 s and the overload might last one. |
 | [Each refusal has one reason, from one list](clients/each-refusal-has-one-reason.md) | About 25 rules could refuse a call, and `keelhaul_requests_total{outcome="refused"}` did not say which had. |
+| [Time the queues themselves, and refuse only while one stands](clients/refuse-only-for-a-queue.md) | The last rule judged by the whole wait, in which a slow group and a full one look the same. |
 
 ## Security
 
