@@ -19,12 +19,26 @@ One offers a load under the capacity, and wants no failure from 5 s after the tr
 | `b4ced4d7` | 50 | 16 | 57 |
 | the two cures | 40 | 2 | 30 |
 | **timed queues** | 0 | 0 | 0 |
-| the same, on 300 other draws | 2 | 1 | 2 |
+| the same, on 300 other draws | 3 | 1 | 2 |
 
-We tuned the new rule on the first draws, so the last row is the fair one. In one of its three scenes, two copies of each call just fill the group, and all are answered late.
-In one, hasty clients offer 86% of a group that takes 200 ms, and 5% fail. The third is [an open bug](../../docs/LIMITS.md#load-and-thin-links).
+We tuned the new rule on the first draws, so the last row is the fair one. In one of its four scenes, two copies of each call just fill the group, and all are answered late.
+In two, clients offer 86% of a group that takes 200 to 280 ms, and 4.5% and 0.05% fail. The fourth is [an open bug](../../docs/LIMITS.md#load-and-thin-links).
 
-RIG
+On the rig, nine replicas had one core each, with TLS, 10,000 hasty clients and 20 MB. Their peak was measured at 56,000 to 75,000 ops/s, so the loads were fixed. Each row is a single run, of a build that did not yet time the links or mind the whole wait.
+Cells are thousands of calls a second that were answered within 300 ms, and the percentage of renewals that were. The stall is 5 s at 56,000 ops/s, and its figure the seconds until 99% were prompt.
+
+| | 120,000 offered | 180,000 | stall |
+| --- | --- | --- | --- |
+| `b4ced4d7` | 66 / 94 | 60 / 86 | 3.3 |
+| the two cures | 69 / 89 | 46 / 63 | 3.3 |
+| **timed queues,** on a busier host | 60 / 90 | 50 / 79 | 3.3 |
+| the same, with room for 2.5 times as many renewals | 56 / 83 | 43 / 61 | 4.3 |
+| the same, with a least target of 30 ms, and a load that ran late | 46 / 71 | 45 / 67 | 3.3 |
+
+**In a true overload the new rule is no better, and may be a sixth worse.** Against the highest peak it served 81% and 67% in time, though the loads were then only 1.6 and 2.4 times that. The cores were full, so what stands in the way is the cost of a refusal, which we did not change.
+With links of 4 Mbit/s that requests alone filled, both rules served next to nothing, and so did the new one with three replicas on one busy core. No run shows that timing the links helps.
+
+On nine separate machines a calm `grid` had none failing in 50 s, though hosts took 0.46 cores. A run of the earlier rule that day had 9% refused, with waits of 140 ms. These were not in turns, and the programs differed in more than the rule.
 
 **Choice.** The second. Four queues are timed, each by its least wait in a period of 0.1 s:
 
@@ -46,6 +60,7 @@ That share is what tells a group at 95% of its capacity from one that is held th
 - **That age need matter only to calls that were given up.** While the sockets' queue stands, a late call has less room than a fresh one. Otherwise age counts only from 3 s, and never against others.
 - **That every queue can be timed.** Costly reads wait where no entry does. So what the whole wait has grown by also counts, beyond 500 ms. That brings back a little of the old question, and the open bug with it.
 - That [one floor under all queues](a-floor-under-all-queues.patch) could mend any wait that is wrongly taken for one, after 3 s of cuts in vain. A real queue also stays a little over its target for so long, and three times the peak then served 1% in time.
+- That the links were being timed. Every figure was zero, since we asked a descriptor that the poller had replaced.
 - **That a queue of 200 ms is short enough.** After a power cut on nine separate machines, short of processor time, the group took 200 ms by itself. Waits swung between 240 and 350 ms, 38% of calls were copied, and 60 to 75% were served.
   So the target now leaves the whole wait under 250 ms where it can, and a room that has grown idle is cut at once. In a model of that group at 90% of its capacity, 78% were served and 57% prompt; 80 and 61 with the first change, and 83 and 68 with both.
   An overload that takes 8 s to end, and not 4, gave 87 and 75, but then refused loads that fitted in 3 scenes of the grid.
