@@ -40,6 +40,9 @@ With links of 4 Mbit/s that requests alone filled, both rules served next to not
 
 On nine separate machines a calm `grid` had none failing in 50 s, though hosts took 0.46 cores. A run of the earlier rule that day had 9% refused, with waits of 140 ms. These were not in turns, and the programs differed in more than the rule.
 
+**After a power cut there the load still does not return in time.** 70 to 75% were served, with batches waiting 180 to 260 ms, until the disks had been read at about 145 s. Two seconds later all were.
+Fixed rooms of 800, 500 and 300 calls served 66%, 58% and 50%. So no room does better: the processors are short until then, and a refusal costs those machines as many packets as an answer.
+
 **Choice.** The second. Four queues are timed, each by its least wait in a period of 0.1 s:
 
 | queue | how |
