@@ -163,7 +163,8 @@ func (g *gateway) tick(progress func(needs uint64)) {
 }
 
 func (g *gateway) memory() worker.Memory {
-	return worker.Memory{Held: g.access.Held().Passing, Roomy: true}
+	held := g.access.Held()
+	return worker.Memory{Held: held.Passing, Standing: held.Standing, MostStanding: g.access.Limits().Standing}
 }
 
 // review reads the flags and the keys again, checks that the settings in memory are unchanged, and logs each outage.

@@ -36,7 +36,8 @@ type census struct {
 	// seen is of this pass, and found of the last.
 	seen, found absences
 	// usual is how many holders are missing or were late as a rule, times habitPasses.
-	usual int
+	usual  int
+	shared sharedNames
 }
 
 type holderSets struct{ renewing, inTouch, overdue, late uint64 }
@@ -60,12 +61,16 @@ func (c *census) take(t *Timers, elapsed time.Duration, epoch int64) {
 	for i := place(from); i < place(c.at); i++ {
 		timer := &t.timers[i]
 		if left := timer.left(t.now); timer.overdueAt > 0 && left > 0 && !timer.voted && timer.epoch == epoch {
-			c.note(timer, left)
+			if left > timer.reprieve {
+				c.note(timer, left-timer.reprieve)
+			}
+			t.reviewReprieve(int(i), left)
 		}
 	}
 	if c.at == censusPeriod {
 		c.seen.many, c.seen.wave = c.tally()
 		c.found = c.seen
+		c.shared.tally(len(t.timers))
 	}
 }
 
@@ -99,6 +104,9 @@ func (c *census) note(timer *timer, left time.Duration) {
 		sets.inTouch |= bit
 	}
 	if timer.late {
+		if sets.late&bit != 0 {
+			c.shared.noteLate(timer.owner)
+		}
 		sets.late |= bit
 	}
 }

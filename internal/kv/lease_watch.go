@@ -38,7 +38,10 @@ func (w *leaseWatch) missing() absences {
 	if w.meta.restoring != 0 {
 		return absences{}
 	}
-	return w.host.Timers.census.found
+	found := w.host.Timers.census.found
+	// However few they are, those who are overdue may be among the crowd at the port.
+	found.many = found.many || found.earliest != 0 && w.host.TurnsAway != nil && w.host.TurnsAway()
+	return found
 }
 
 // count lets time pass for the leases, and returns the data of a batch that votes to end those that have run out.
@@ -70,7 +73,8 @@ func (w *leaseWatch) sweepLeases(count int, list []cohort) {
 			return false
 		}
 		i := t.fit(id, l, w.meta.epoch)
-		timer, limit := &t.timers[i], l.maxLeft(list)
+		timer := &t.timers[i]
+		limit := l.maxLeft(list) + timer.reprieve
 		if timer.swept = true; timer.voted {
 			limit = min(time.Duration(l.ttl)*time.Second, revoteAfter)
 		}
@@ -137,5 +141,5 @@ func (w *leaseWatch) timeLeft(id int64) int64 {
 	if timer.voted {
 		return 0
 	}
-	return int64(max(min(timer.left(t.now), l.maxLeft(w.cohorts.list())), 0) / time.Second)
+	return int64(max(min(timer.left(t.now)-timer.reprieve, l.maxLeft(w.cohorts.list())), 0) / time.Second)
 }

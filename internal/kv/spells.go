@@ -9,7 +9,7 @@ import (
 )
 
 // When many holders miss their renewals at once, it is likelier that the group cannot hear them than that they have
-// died. So a majority opens a spell, in which leases' time stands still while any of them is missing.
+// died. So it is for a few, if the replicas are turning many clients away. So a majority opens a spell, in which leases' time stands still while any of them is missing.
 
 // longestSpell is how long time may stand still in one spell. It must then run for as long, or the spell does not close.
 const longestSpell = time.Minute

@@ -31,10 +31,14 @@ const (
 func fleetLease(controller int) int64 { return int64(1000 + controller) }
 
 func newFleet(t *testing.T, controllers, names int) *fleet {
+	return newFleetOf(t, controllers, func(i int) Owner { return OwnerOf(fmt.Sprint(i % names)) })
+}
+
+func newFleetOf(t *testing.T, controllers int, holder func(controller int) Owner) *fleet {
 	f := &fleet{group: newGroup(t, 3), away: make([]time.Duration, controllers)}
 	f.apply(batchOf(&pb.LeaseRevokeRequest{Id: lockLease}))
 	for i := range controllers {
-		f.holders = append(f.holders, OwnerOf(fmt.Sprint(i%names)))
+		f.holders = append(f.holders, holder(i))
 		f.apply(Batch{Data: f.holders[i].AppendRequest(nil, encoded(grant(fleetLease(i), int64(fleetTTL/time.Second))))})
 	}
 	f.run(2 * fleetPeriod)
@@ -127,6 +131,41 @@ func TestTheStragglersOfAWaveAreWaitedFor(t *testing.T) {
 	f.freesALockOnTime()
 	wave(25 * time.Second) // in the same spell
 	f.losesAfter(40*time.Second, 0)
+}
+
+// turnAway has some replicas say, for a time, that they keep many clients out.
+func (f *fleet) turnAway(replicas int, duration time.Duration) {
+	until := f.now + duration
+	for _, r := range f.group[:replicas] {
+		r.TurnsAway = func() bool { return f.now < until }
+	}
+}
+
+func TestAFleetOfAnySizeIsWaitedForWhileTheReplicasTurnClientsAway(t *testing.T) {
+	for _, controllers := range []int{1, 5, 90} {
+		f := newFleet(t, controllers, controllers)
+		f.lose(1, 70*time.Second)
+		f.turnAway(2, 20*time.Second) // and then the last back off
+		f.losesAfter(72*time.Second, 0)
+		f.freesALockOnTime()
+	}
+}
+
+func TestAMinorityThatTurnsClientsAwayHoldsNoTimeUp(t *testing.T) {
+	f := newFleet(t, 5, 5)
+	f.lose(1, never)
+	f.turnAway(1, never)
+	f.losesAfter(fleetTTL+2*tick, 5)
+}
+
+func TestReplicasThatAlwaysTurnClientsAwayHoldTimeUpForAMinute(t *testing.T) {
+	f := newFleet(t, 5, 5)
+	f.turnAway(3, never)
+	if f.run(fleetTTL); f.group[0].spells.current() != (spell{}) {
+		t.Fatal("a spell has opened, though nobody is overdue")
+	}
+	f.lose(1, never)
+	f.losesAfter(fleetTTL+longestSpell+2*tick, 5)
 }
 
 func TestTimeRunsAgainOnceAllAreBack(t *testing.T) {

@@ -39,7 +39,8 @@ func (a *allowance) bytes(view *consensus.View, mapped uint64) uint64 {
 }
 
 func (s *server) memory() worker.Memory {
-	return worker.Memory{State: s.View().Size, Mapped: merkle.Mapped(), Held: s.access.Held().Passing}
+	held := s.access.Held()
+	return worker.Memory{State: s.View().Size, Mapped: merkle.Mapped(), Held: held.Passing, Standing: held.Standing, MostStanding: s.access.Limits().Standing}
 }
 
 // reserveMemory maps memory for the store ahead of its use. While no state is loaded, it expects the

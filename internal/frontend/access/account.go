@@ -125,7 +125,10 @@ func (c *Caller) HasRoom(size int) bool {
 		taken += limit/16 - ctl.heaviest.held[passing]
 	}
 	room := taken < limit/8 || taken+2*int64(size) < limit*3/4
-	own.wanted = own.wanted || !room
+	if !room {
+		own.wanted = true
+		ctl.rounds.pressing.Store(true)
+	}
 	return room
 }
 
@@ -216,7 +219,11 @@ func (ctl *Controller) review() {
 	now := ctl.config.Now()
 	dismissed := slices.DeleteFunc(ctl.list(), func(c *Caller) bool {
 		b := c.badge.Load()
-		return b.sound() && !b.outlived(now)
+		keep := b.sound() && !b.outlived(now)
+		if keep {
+			ctl.pressIfEnding(b, now)
+		}
+		return keep
 	})
 	var wanting []*principal
 	ctl.mutex.Lock()

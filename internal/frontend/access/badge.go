@@ -93,7 +93,15 @@ func (c *Caller) obey() error {
 	case !b.Includes(&id):
 		c.badge.Store(b.badgeFor(id))
 	}
+	c.controller.pressIfEnding(b, c.controller.config.Now())
 	return err
+}
+
+// pressIfEnding has the next review made on time, if it may have to close the badge's connection.
+func (ctl *Controller) pressIfEnding(b *badge, now time.Time) {
+	if b != nil && (b.life.Err() != nil || b.expires-now.Unix() <= expiresSoon) {
+		ctl.rounds.pressing.Store(true)
+	}
 }
 
 // outlived reports whether the badge's connection is to be closed. That waits for one more review, so that the client receives the error.

@@ -58,6 +58,8 @@ type Controller struct {
 	relieving sync.Mutex
 	// catchingUp lets a principal's connections share one wait for the runtime.
 	catchingUp singleflight.Group
+	rounds     rounds
+	neglect    neglect
 
 	// mutex also guards each caller's account.
 	mutex      sync.Mutex
@@ -113,7 +115,9 @@ func (ctl *Controller) Run(ctx context.Context, group backend.Backend) {
 		running.Go(func() { ctl.followRevocations(ctx, group) })
 	}
 	for sleep(ctx, reviewInterval) {
-		ctl.review()
+		if ctl.rounds.isDue(ctl.Held().Connections) {
+			ctl.review()
+		}
 	}
 	ctl.mutex.Lock()
 	ctl.shut = true

@@ -28,6 +28,7 @@ func (l *Listener) seat(s *socket, conn net.Conn, isGRPC bool) error {
 	if err == nil {
 		return nil
 	}
+	s.address.Caller.NoteNeglected()
 	// None of these writes matters enough to check: the connection is closed either way.
 	_ = s.SetDeadline(time.Now().Add(lingering))
 	if isGRPC {

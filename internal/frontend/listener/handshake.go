@@ -44,7 +44,9 @@ func (l *Listener) shakeHands(s *socket) (_ *tls.Conn, isGRPC bool, err error) {
 		h.refusal = err
 	}
 	if source := access.SourceOf(s.RemoteAddr()); err == nil && h.refusal == nil {
-		l.turns.note(source, proven)
+		if l.turns.note(source, proven); h.waited > longWait {
+			s.address.Caller.NoteNeglected()
+		}
 		if s.address.Caller.Operator() {
 			l.doorman.noteOperator(source)
 		}
@@ -105,8 +107,9 @@ type handshake struct {
 	closed   <-chan struct{}
 	expired  <-chan time.Time
 	inTurn   bool
-	// steps counts its turns.
-	steps int
+	// steps counts its turns, and waited is its time in the queue for them.
+	steps  int
+	waited time.Duration
 	// allowance is what may yet be read.
 	allowance int
 	// shown is the client's certificate, which yields a credential or a refusal. The client
@@ -143,7 +146,8 @@ func (h *handshake) read(s *socket, buffer []byte) (int, error) {
 	}
 	h.inTurn = true
 	h.steps++
-	if l.idleness.await(); time.Since(queued) > shortWait && s.Presence() == backend.Gone {
+	l.idleness.await()
+	if h.waited += time.Since(queued); time.Since(queued) > shortWait && s.Presence() == backend.Gone {
 		return 0, errGivenUp
 	}
 	return n, nil
@@ -154,6 +158,8 @@ const (
 	usualSteps = 8
 	// A client that has hung up within shortWait has not tired of waiting, and may have left a refusal to report.
 	shortWait = 100 * time.Millisecond
+	// One that has waited for longWait shows that others may be waiting for longer than their leases last.
+	longWait = time.Second
 )
 
 var errGivenUp = errors.New("the client left while its handshake waited for a turn")

@@ -24,7 +24,10 @@ func lookAtSockets(listener net.Addr, excused func(descriptor int) bool) func() 
 		before, patience := waited, rpc.Patience(crowd)
 		waited, crowd = map[unread]int{}, 0
 		for _, descriptor := range readable() {
-			if socket, found := unreadAt(descriptor, address); found && !excused(descriptor) {
+			if excused(descriptor) {
+				continue
+			}
+			if socket, found := unreadAt(descriptor, address); found {
 				if waited[socket] = before[socket] + 1; waited[socket] >= rpc.HungLooks/2 {
 					crowd++
 				}

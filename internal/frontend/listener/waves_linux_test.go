@@ -2,6 +2,7 @@ package listener
 
 import (
 	"crypto/tls"
+	"fmt"
 	"net"
 	"runtime"
 	"sync"
@@ -88,5 +89,34 @@ func TestHandshakesGiveWayToOtherWorkButDoNotStarve(t *testing.T) {
 	}
 	if rivals.Wait(); pieces.Load() < 2*steps.Load() {
 		t.Error("the others did", pieces.Load(), "pieces of work beside", steps.Load(), "steps")
+	}
+}
+
+func TestAPortSaysThatItTurnsClientsAwayIfAWaveWaitsForItsHandshakes(t *testing.T) {
+	authority := newIssuer()
+	config := authority.port(t, access.Config{})
+	port, address := start(t, config)
+	giveOne := takeAllTurns(port)
+	var wave sync.WaitGroup
+	const clients = 200
+	for i := range clients {
+		conn, secure := dialFrom(t, byte(2+i), address), authority.client(fmt.Sprint("rtu-", i), false)
+		wave.Go(func() {
+			if err := greeting(tls.Client(conn, secure)); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	for waiting := 0; waiting < clients; time.Sleep(shortWait) {
+		port.turns.mutex.Lock()
+		waiting = len(port.turns.sources)
+		port.turns.mutex.Unlock()
+	}
+	if time.Sleep(longWait); config.Access.TurnsAway() {
+		t.Error("it says so of strangers")
+	}
+	giveOne()
+	if wave.Wait(); !config.Access.TurnsAway() {
+		t.Error("it does not")
 	}
 }

@@ -26,6 +26,9 @@ const (
 	MaxHung = 16
 	// crowdLooks replaces HungLooks while more than MaxHung connections wait.
 	crowdLooks = 3 * HungLooks
+	// A loop with over restingCrowd connections passes over one for restingLooks, if the last look found it
+	// owing nothing and it has been silent since. A quiet fleet's looks would otherwise take a tenth of a core.
+	restingCrowd, restingLooks = 512, 4
 )
 
 // Patience is the looks after which a connection has hung, when so many have waited for half of HungLooks. A crowd
@@ -92,7 +95,11 @@ func (l *loop) look() {
 		inLine[c] = true
 	}
 	for c := range l.conns {
-		c.inLine, l.looking.rest = inLine[c], append(l.looking.rest, c)
+		if c.inLine = inLine[c]; c.rests > 0 && len(l.conns) > restingCrowd {
+			c.rests = min(c.rests, restingLooks) - 1
+		} else {
+			l.looking.rest = append(l.looking.rest, c)
+		}
 	}
 	l.lookDue.Store(l.lookOn())
 }
@@ -144,7 +151,7 @@ func (c *conn) look(now time.Time) (waited int) {
 		maps.Copy(calls, c.calls)
 		c.calls, c.most = calls, len(calls)
 	}
-	awaited := c.held > 0
+	awaited, timed := c.held > 0, false
 	c.due, c.sending, c.gathered = dropFirst(c.due, len(c.due)), nil, false
 	for stream, call := range c.calls {
 		if !call.sound() || call.id.value() != int(stream) || call.conn != c {
@@ -167,7 +174,12 @@ func (c *conn) look(now time.Time) (waited int) {
 			waited = max(waited, int(call.waited))
 		}
 		awaited = awaited || call.missing.value() > 0 || len(call.outbox) > 0 || lasting && call.held.Load() > 0
+		timed = timed || !lasting || !call.deadline.IsZero()
 	}
-	c.awaited.Store(awaited)
+	if c.awaited.Store(awaited); awaited || timed {
+		c.rests = 0
+	} else {
+		c.rests = restingLooks
+	}
 	return waited
 }

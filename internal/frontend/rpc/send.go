@@ -86,6 +86,7 @@ func (c *Call) send(m Message) {
 	m = m.Keep()
 	c.outbox, c.queued = append(c.outbox, m), c.queued+m.cost()
 	c.buffer(m.cost())
+	c.conn.rests = 0
 	c.enlist()
 }
 

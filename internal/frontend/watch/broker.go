@@ -103,6 +103,7 @@ type Broker struct {
 	debtors   roster[share]
 	uncounted uint
 	kept      keptPages
+	intake    intake
 	// queued counts the events in all streams' queues, and unswept the bytes of feed published
 	// since the last sweep.
 	queued, unswept int

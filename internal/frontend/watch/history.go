@@ -144,11 +144,12 @@ func (b *Broker) plan(h *reader) *reading {
 	}
 	var waiting []*watcher
 	b.anyLarge = false
+	b.intake.letIn(time.Now())
 	for _, s := range b.restless {
 		if len(s.behind) > 0 && s.mayReadHistory() {
 			for w := range s.behind {
 				b.anyLarge = b.anyLarge || w.awaitsLarge()
-				if w.verify(); len(w.pages) < pagesAhead && w.unread() < w.live && w.awaitsLarge() == (h.goroutine == readingLarge) {
+				if w.verify(); len(w.pages) < pagesAhead && w.unread() < w.live && !b.intake.holds(w) && w.awaitsLarge() == (h.goroutine == readingLarge) {
 					waiting = append(waiting, w)
 				}
 			}

@@ -30,6 +30,8 @@ type watcher struct {
 	pages []*page
 	// large is a revision that was found too large for the first reader. It decides only who reads.
 	large int64
+	// intake decides only when it is first read for.
+	intake uint
 	// floor is the oldest revision retained when the watch began. As in etcd,
 	// its events come without previous values.
 	floor int64

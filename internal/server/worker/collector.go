@@ -72,12 +72,12 @@ func (h heapFigures) leastLimit() int64 {
 // times larger, the limit keeps the garbage from growing tenfold too. Memory that clients hold leaves less room for garbage.
 func (h heapFigures) limit(other Memory) int64 {
 	live, state, held := h.marked+h.scanned, min(other.State, MaxState), min(max(other.Held, 0), headroom*3/4)
-	usual := int64(h.taken()+max(live/2, other.garbage(live))+headroom/2) - held
+	usual := int64(h.taken()+max(live/2, other.garbage())+headroom/2) - held
 	if state == 0 {
 		return usual
 	}
 	// With a small state, the bound on memory leaves less room than that.
-	return min(usual, max(int64(state*3/2)+heapBeyondState-int64(other.Mapped), h.leastLimit()))
+	return min(usual, max(int64(state*3/2+other.standing()+other.earned())+heapBeyondState-int64(other.Mapped), h.leastLimit()))
 }
 
 // Memory is what a process holds besides its heap's usual contents.
@@ -86,17 +86,20 @@ type Memory struct {
 	State, Mapped uint64
 	// Held is the bytes of clients' requests and replies.
 	Held int64
-	// Roomy is for a gateway, whose heap is its connections. Each collection scans them all, and no state needs the memory.
-	Roomy bool
+	// Standing is what their connections are charged, of the MostStanding that the bound on memory has for those.
+	Standing, MostStanding int64
 }
 
-// garbage is how far a heap with so much that is live may grow between collections.
-func (m Memory) garbage(live uint64) uint64 {
-	if m.Roomy {
-		return min(max(live, headroom), 5*headroom)
-	}
-	return headroomWith(min(m.State, MaxState))
+func (m Memory) standing() uint64 { return uint64(max(min(m.Standing, m.MostStanding, MaxHeap/2), 0)) }
+
+// earned is the room for garbage that connections earn: as much as they take, while their part of the bound has it.
+// Each collection scans them all, and their handshakes make much garbage. Without it, a wave collects without pause.
+func (m Memory) earned() uint64 {
+	return min(m.standing(), uint64(max(m.MostStanding, 0))-m.standing())
 }
+
+// garbage is how far the heap may grow between collections.
+func (m Memory) garbage() uint64 { return headroomWith(min(m.State, MaxState)) + m.earned() }
 
 // PaceCollector keeps adjusting the garbage collector's percentage and limit, and tells the
 // allowance what the heap needs. If corruption stops this goroutine, the collector keeps settings
@@ -120,7 +123,7 @@ func PaceCollector(ctx context.Context, memory func() Memory, needs *Peak) error
 		}
 		other := memory()
 		live, state := heap.marked+heap.scanned, min(other.State, MaxState)
-		garbage := other.garbage(live)
+		garbage := other.garbage()
 		needs.Raise(live+max(live, garbage)+heap.stacks, MaxHeap)
 		if heap.goal > UsualHeap { // the indexes of a large state, which are read at random
 			pages.ExtendHugePages(int(min(heap.goal*9/8, headroom+garbage+state/8)))

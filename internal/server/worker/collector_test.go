@@ -2,6 +2,7 @@ package worker
 
 import (
 	"errors"
+	"math"
 	"runtime"
 	"runtime/debug"
 	"testing"
@@ -80,4 +81,30 @@ func TestCollectionsStayRareAfterMostClientsHaveLeft(t *testing.T) {
 		t.Errorf("half the headroom of garbage took %d collections", after.NumGC-before.NumGC)
 	}
 	runtime.KeepAlive(clients)
+}
+
+// The figures are those of a replica with 18,000 controllers and a small state, whose bound leaves the heap next to nothing.
+func TestConnectionsEarnRoomForGarbageWithinTheirPartOfTheBound(t *testing.T) {
+	const state, most = 200 << 20, 2 << 30
+	room := func(standing, most int64) int64 {
+		live := uint64(standing) * 4 / 5
+		heap := heapFigures{marked: live, pointers: live, total: 1 << 40}
+		memory := Memory{State: state, Mapped: state * 3 / 2, Standing: standing, MostStanding: most}
+		limit := heap.limit(memory)
+		if bound := int64(heapBeyondState) + most; limit > max(bound, heap.leastLimit()) {
+			t.Errorf("with %d MiB of connections the heap may have %d, of %d", standing>>20, limit>>20, bound>>20)
+		}
+		return min(limit-int64(live), int64(memory.garbage()))
+	}
+	if got := room(490<<20, most); got < 490<<20 {
+		t.Errorf("they have %d MiB", got>>20)
+	}
+	for _, standing := range []int64{0, most / 2, most * 3 / 4, most, 2 * most} {
+		room(standing, most)
+	}
+	for _, wrong := range []int64{math.MinInt64, -1, math.MaxInt64} {
+		if got := (Memory{Standing: wrong, MostStanding: most}).garbage(); got != headroom {
+			t.Errorf("a charge of %d earns %d", wrong, got)
+		}
+	}
 }
