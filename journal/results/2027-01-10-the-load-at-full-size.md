@@ -7,3 +7,5 @@ One machine cannot say: it keeps unsynced writes in a power cut, shares one disk
 The least that answers it is nine replicas of three cores, and six machines of four for the load.
 
 **The second question.** At which stages does a calm batch wait there, and what holds up a wave of 90,000 controllers when four replicas die? The same machines answer both.
+
+**The third question.** With the measured queue in place of the old rule for overload, and cold requests parked, does the load return after a power cut there, and is a calm one still refused? The load gets eight machines, since a host starved one of six.
