@@ -158,6 +158,18 @@ func TestAMinorityThatTurnsClientsAwayHoldsNoTimeUp(t *testing.T) {
 	f.losesAfter(fleetTTL+2*tick, 5)
 }
 
+// They may as well be waiting at a gateway. To wait for them would let one replica delay everybody's locks.
+func TestKnownBugAFewHoldersThatOneReplicaTurnsAwayLoseTheirLeases(t *testing.T) {
+	f := newFleet(t, 5, 5)
+	f.lose(1, 40*time.Second)
+	f.turnAway(1, 40*time.Second)
+	var wrong error
+	if f.run(45 * time.Second); f.lost() > 0 {
+		wrong = fmt.Errorf("%d leases have ended", f.lost())
+	}
+	knownbug.Shows(t, wrong)
+}
+
 func TestReplicasThatAlwaysTurnClientsAwayHoldTimeUpForAMinute(t *testing.T) {
 	f := newFleet(t, 5, 5)
 	f.turnAway(3, never)
