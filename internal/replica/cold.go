@@ -248,9 +248,9 @@ func (m *stateMachine) warm(mail any, post func(any)) {
 	}
 }
 
-// The gate has nearly all chunks read before their requests come, and to look at each request twice would cost a tenth
+// The gate has nearly all chunks read before their requests come, and to look at each request twice would cost a sixth
 // of applying it. So the state machine looks ahead only in a replay, and for lookTicks after a tick in which it has met manyMisses.
-const lookTicks, manyMisses = 40, 8
+const lookTicks, manyMisses = 8, 16
 
 // lookout is whether to look ahead. Invariant: none is needed, since that changes no answer.
 type lookout struct {

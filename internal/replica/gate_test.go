@@ -168,7 +168,7 @@ func TestStateMachineLooksAheadOnlyWhileItMeetsColdChunks(t *testing.T) {
 		t.Error("it goes on looking")
 	}
 	for key := range manyMisses {
-		a.ask(getOf(coldKey(20*key+5), nil))
+		a.ask(getOf(coldKey(10*key+5), nil))
 	}
 	if !m.lookout.looks(m.store) {
 		t.Error("it does not look again at once")

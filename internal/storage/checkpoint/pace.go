@@ -51,7 +51,7 @@ func (p *pace) timeOf(amount int) time.Duration {
 // begin returns the size of a step. A reader that has to wait for a core, or for the disk's other budget, keeps
 // its pace only by asking for more at once. It asks for less than it has missed, so that stops of its own making die away.
 func (p *pace) begin(now, lost time.Duration, smallest, largest int) (amount int) {
-	amount = min(max(int(min(max(lost, 0), pacePeriod).Seconds()*float64(min(max(p.rate, 0), 1<<30))*5/8), smallest), largest)
+	amount = min(max(int(min(max(lost, 0), pacePeriod).Seconds()*float64(min(max(p.rate, 0), 1<<30))*3/4), smallest), largest)
 	p.held = min(p.timeOf(amount), pacePeriod/2)
 	p.free = max(p.free, now-paceBurst) + p.held
 	return amount
