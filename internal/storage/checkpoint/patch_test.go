@@ -236,6 +236,26 @@ func TestASweepFindsEveryChain(t *testing.T) {
 	}
 }
 
+func TestANarrowGapSpendsReadsToSkipDeadBytes(t *testing.T) {
+	g := newPatching(t, 1, 0)
+	g.age(20)
+	set := g.stores[0].blobs
+	cost := func(gap int) (sum blobs.Cost) {
+		sweep := blobs.OpenReader(g.dirs[0], testKey, set.Extents()).Sweep(len(g.leaves()))
+		for i, hash := range g.leaves() {
+			sweep.Add(set.Place(hash), uint32(i))
+		}
+		sweep.Gap = gap
+		for step := (blobs.Cost{Reads: 1}); step.Reads > 0; sum = (blobs.Cost{Reads: sum.Reads + step.Reads, Bytes: sum.Bytes + step.Bytes}) {
+			step = sweep.Step(1<<20, func(uint32, []byte) {})
+		}
+		return sum
+	}
+	if narrow, wide := cost(1<<10), cost(64<<10); narrow.Bytes >= wide.Bytes || narrow.Reads <= wide.Reads {
+		t.Errorf("a narrow gap costs %+v, and a wide one %+v", narrow, wide)
+	}
+}
+
 func TestPowerCutAtAnyStepOfPatchingKeepsWhatWasHeld(t *testing.T) {
 	slow.Test(t)
 	g := newPatching(t, 1, 0)

@@ -13,6 +13,9 @@ const (
 	maxQueued = 16
 	// maxMissed bounds the chunks that are looked for by hash. The store asks for any others itself.
 	maxMissed = 4096
+	// The sweep reads through a gap of narrowGap to save a read, or of twice that while requests queue for the disk's
+	// operations. One of those is worth 14 KB of a cheap disk, and old files are half dead.
+	narrowGap = 8 << 10
 	// mapPartSize is about the bytes in a page or a range of the map.
 	mapPartSize = 6 << 10
 )
@@ -39,6 +42,9 @@ func (t *Start) sweep(bytes int) (more bool) {
 	mapIsRead := uint(w.mapRead) >= uint(t.mapParts())
 	if t.share(func(h *shared) {
 		held = h.swept || h.finished || len(h.queued) >= maxQueued*t.slice || h.inheriting && mapIsRead
+		if w.Gap = narrowGap; len(h.asked.queues[ForWrite])+len(h.asked.queues[ForRead]) > fetchedAbreast {
+			w.Gap *= 2
+		}
 	}); held {
 		return false
 	}
@@ -46,7 +52,7 @@ func (t *Start) sweep(bytes int) (more bool) {
 		t.readMap(bytes)
 	} else if cost := w.Step(bytes, t.deliver); cost.Reads > 0 {
 		// Short reads count for more, or a file with few chunks left would take all the disk's operations.
-		t.spend(blobs.Cost{Reads: cost.Reads, Bytes: max(cost.Bytes, cost.Reads*blobs.SweepGap/2)})
+		t.spend(blobs.Cost{Reads: cost.Reads, Bytes: max(cost.Bytes, cost.Reads*2*w.Gap)})
 	} else {
 		t.share(func(h *shared) { h.swept = true })
 	}

@@ -5,10 +5,6 @@ import (
 	"sync"
 )
 
-// SweepGap is the unwanted bytes that a [Sweep] reads through. It would be quicker with a quarter of that, but
-// requests have a better use for the disk's operations.
-const SweepGap = 64 << 10
-
 // Sweep reads very many chunks in few reads. It begins with the newest file, whose chunks
 // have changed last, and so are likely to be wanted first. A patch waits in memory for its base.
 type Sweep struct {
@@ -16,6 +12,8 @@ type Sweep struct {
 	Skip func(id uint32) bool
 	// Later, if set, says which are wanted least. A file that has few others is read last.
 	Later func(id uint32) bool
+	// Gap is how many unwanted bytes are read through, to save a read.
+	Gap int
 
 	lens
 	byFile  [][]swept
@@ -71,7 +69,7 @@ func (w *Sweep) Step(bytes int, found func(id uint32, chunk []byte)) Cost {
 	end, gap := func(id uint32, chunk []byte) {
 		w.reader.passed.set(id, nil)
 		found(id, chunk)
-	}, min(SweepGap, bytes/4)
+	}, min(max(w.Gap, 0), bytes/4)
 	taken := 0
 	for room := bytes; room > 0 && taken < len(w.current); {
 		n, size := adjacent(w.current[taken:], gap, room)
