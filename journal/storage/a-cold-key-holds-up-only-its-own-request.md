@@ -27,6 +27,8 @@ the ration aimed at its waiting for half of the time. The sweep shared a gorouti
 - That all of history should be swept last. In files that have just been loaded it lies among the records, so trimming it took 500 of 2,700 reads a second and the sweep saved nothing. Only files that have little else wait.
 - That a reader which is late should make up for all of it. With 100 ms of arrears, each stop of a throttled disk brought on the next. Requests got 1,500 reads a second in place of 2,600, and the state machine waited for a third of its time.
 - That the state machine should take in swept chunks only at ticks. One that is behind has hardly any. On separate machines such a replica sat at 3,000 reads and 14 MiB/s, and never caught up.
+- That the sweep should read through gaps of 64 KB, to leave requests the operations. Of the files after `writes` it then read 4.3 GiB in 25,000 reads. With 16 KB it is 3.5 GiB in 54,000, with 8 KB 3.0 in 103,000,
+  and with 4 KB 2.6 in 182,000. It takes 8, or 16 while requests queue. The tables below were made with 64, unless they say otherwise.
 - That heavy writes give the worst files. After eight minutes of `writes` a chunk took 1.06 reads, since most had been written whole. `grid` leaves longer chains.
 
 ## The limit
@@ -55,8 +57,30 @@ It gives these shares of 50,000 ops/s that fail, in each ten seconds from the sw
 | | reads of whole pages | 10.7 | 7.0 | 5.4 | 3.6 | 2.2 | 1.0 | 0.3 | 0 |
 | | all bytes to the sweep after 10 s | 10.4 | 9.0 | 7.9 | 6.6 | 5.5 | 4.2 | 2.9 | 1.6 |
 
-The replay and the opening take the disk for about 8 s more. So **the disk allows 99% after about 33 s on young files, and 53 s on old ones.**
+The replay and the opening take the disk for about 8 s more. So **the disk allows 99% after about 33 s on young files, and 53 s on old ones,** and the target of 30 s needs the peers' disks or a smaller unit than a chunk.
 Hot chunks need no list: requests fetch them in the first seconds, and under this Zipf the next 100,000 keys are only a few per cent of the load.
+
+## The runs
+
+Three replicas of two cores on one busy machine, 2 GB, reads capped at 40 MiB/s and 3,000 a second, and `grid` at 36,000 ops/s, which asks as much of each disk as 50,000 do among nine. Refused reads count three times as much here.
+Each row is one run, and gives the share that failed in two seconds from that time after the start. Clients tried no second replica in the rows with *.
+
+| files | build | at 10 s | 20 | 30 | 40 | 50 | 99% from, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| after two minutes of `grid`* | before | 29% | 18 | 13 | 16 | 12.5 | over 56 |
+| | as built, with gaps of 64 KB | 23 | 13 | 8.1 | 4.2 | 1.2 | 52 |
+| | **as built** | 27 | 14 | 8.3 | 3.5 | 1.0 | 52 |
+| just loaded | parking, with steps of one size | 18 | 9.5 | 6.7 | 2.9 | | over 46 |
+| | and steps that grow, beside the opening | 21 | 7.8 | 4.6 | 2.3 | | over 42 |
+| after `writes` | parking, with steps of one size | 26 | 12 | 7.6 | 6.6 | 4.5 | 85 |
+| the same* | **as built** | 26 | 9.6 | 5.9 | 5.6 | 4.2 | over 80 |
+
+In the last run 10 to 27% failed from 54 to 76 s, though the state machine did not wait and the disk had no backlog. We did not find why. It had 73% of its chunks at 80 s, against 59% in the row above.
+Two runs with second tries, one of each build, are left out: the load itself ran 5 s late, and over half failed in most seconds.
+
+**On nine separate machines both targets are missed, for lack of processor.** The program gets 1.1 cores there, and calm `grid` needs 1.0. With parking and the new rule for overload, 60 to 75% were served from 25 s on, and few refusals were for cold keys.
+On old files all was served two seconds after the sweep ended, which was at about 145 s: it read 4.6 GB at 31 MiB/s. In a profile, being cold took 17% of the program's time, of which 6 were for looking ahead.
+The narrower gaps, longer steps on starved cores, and looking ahead more seldom all came after those runs.
 
 ## What it costs
 
