@@ -233,7 +233,9 @@ type Slices struct {
 	// The parcels that have been given up, in either direction. These are taken before the body.
 	Dropped []uint64 `protobuf:"varint,4,rep,packed,name=dropped,proto3" json:"dropped,omitempty"`
 	// When the body that was taken came, in microseconds by a clock of this end's.
-	TakenAt       int64 `protobuf:"varint,5,opt,name=taken_at,json=takenAt,proto3" json:"taken_at,omitempty"`
+	TakenAt int64 `protobuf:"varint,5,opt,name=taken_at,json=takenAt,proto3" json:"taken_at,omitempty"`
+	// For how long this end's process has lately kept its own timers waiting, in milliseconds. So much of a delay is no queue on the link.
+	Late          uint32 `protobuf:"varint,6,opt,name=late,proto3" json:"late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -299,6 +301,13 @@ func (x *Slices) GetDropped() []uint64 {
 func (x *Slices) GetTakenAt() int64 {
 	if x != nil {
 		return x.TakenAt
+	}
+	return 0
+}
+
+func (x *Slices) GetLate() uint32 {
+	if x != nil {
+		return x.Late
 	}
 	return 0
 }
@@ -1165,13 +1174,14 @@ const file_keelhaul_v1_gateway_proto_rawDesc = "" +
 	"\x04rest\x18\n" +
 	" \x01(\rR\x04rest\x12+\n" +
 	"\x06slices\x18\v \x01(\v2\x13.keelhaul.v1.SlicesR\x06slices\x12\x18\n" +
-	"\aversion\x18\f \x01(\rR\aversion\"\x7f\n" +
+	"\aversion\x18\f \x01(\rR\aversion\"\x93\x01\n" +
 	"\x06Slices\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05taken\x18\x03 \x01(\x04R\x05taken\x12\x18\n" +
 	"\adropped\x18\x04 \x03(\x04R\adropped\x12\x19\n" +
-	"\btaken_at\x18\x05 \x01(\x03R\atakenAt\"\xe4\x01\n" +
+	"\btaken_at\x18\x05 \x01(\x03R\atakenAt\x12\x12\n" +
+	"\x04late\x18\x06 \x01(\rR\x04late\"\xe4\x01\n" +
 	"\bEnvelope\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awrapped\x18\x02 \x01(\fR\awrapped\x12\x12\n" +

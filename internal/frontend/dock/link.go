@@ -46,7 +46,9 @@ type link struct {
 	call *rpc.Call
 	// The link's clock, which the beats show, counts from opened.
 	opened time.Time
-	alarm  *time.Timer
+	// alarm wakes it at due.
+	alarm *time.Timer
+	due   time.Time
 	// failure ends the link at its next step.
 	failure error
 
@@ -186,6 +188,10 @@ func (l *link) mark(marks *pb.Marks) error {
 func (l *link) Step() {
 	l.obeyVerdict()
 	now := time.Now()
+	rang := !now.Before(l.due) || l.due.Sub(now) > lookInterval
+	if rang && !l.due.IsZero() {
+		l.lane.Late(now.Sub(l.due), now)
+	}
 	if arriving := l.call.Arriving(); arriving != l.arriving {
 		l.arriving, l.stirredAt = arriving, now
 	}
@@ -193,8 +199,9 @@ func (l *link) Step() {
 	}
 	if err := l.objection(now); err != nil {
 		l.close(err)
-	} else {
-		l.alarm.Reset(min(lookInterval, max(l.interval()-now.Sub(l.spokeAt), lookInterval/10)))
+	} else if rang {
+		l.due = now.Add(min(lookInterval, max(l.interval()-now.Sub(l.spokeAt), lookInterval/10)))
+		l.alarm.Reset(time.Until(l.due))
 	}
 }
 

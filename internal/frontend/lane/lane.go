@@ -43,6 +43,7 @@ var padding = parcel{bytes: make([]byte, Long), size: 2 * Long}
 // Restored: the gateway drops a parcel that has stalled, and a new link inherits nothing. Parcels have checksums of their own.
 type Lane struct {
 	window window
+	late   lateness
 	// probes counts the flights that have yet to leave, to time the link: an empty one, and then one of padding.
 	probes int
 
@@ -190,7 +191,7 @@ func (l *Lane) Cut(now time.Time) (_ *pb.Slices, sent []uint64) {
 	if l.unannounced = nil; !flies && l.dropped == nil && !l.owed {
 		return nil, nil
 	}
-	out := &pb.Slices{Body: body, Dropped: l.dropped, Taken: l.taken, TakenAt: l.takenAt.Microseconds()}
+	out := &pb.Slices{Body: body, Dropped: l.dropped, Taken: l.taken, TakenAt: l.takenAt.Microseconds(), Late: uint32(l.late.recent(now).Milliseconds())}
 	if probes {
 		l.probes = min(l.probes-1, 1)
 	}
@@ -213,7 +214,8 @@ func (l *Lane) Take(in *pb.Slices, now time.Time) (begun []uint64, _ error) {
 		l.withdraw(id)
 		l.release(id)
 	}
-	if l.window.acknowledge(in.Taken, time.Duration(in.TakenAt)*time.Microsecond, len(l.turns) > 0, now); in.Number != 0 {
+	late := l.late.recent(now) + min(time.Duration(in.Late)*time.Millisecond, longestLateness)
+	if l.window.acknowledge(in.Taken, time.Duration(in.TakenAt)*time.Microsecond, late, len(l.turns) > 0, now); in.Number != 0 {
 		l.taken, l.takenAt, l.owed = in.Number, l.window.clock(now), true
 	}
 	for body := (kvapi.Reader{Rest: in.Body}); body.More(); {

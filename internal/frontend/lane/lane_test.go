@@ -67,3 +67,35 @@ func FuzzTake(f *testing.F) {
 		}
 	})
 }
+
+// The link is as wide as anybody wants, and one end gets a processor only every 100 ms.
+func TestAProcessThatIsLateDoesNotPassForAThinLink(t *testing.T) {
+	const stall = 100 * time.Millisecond
+	for late := range 2 {
+		var ends [2]Lane
+		now := time.Now()
+		ends[0].Probe()
+		for range 3 {
+			pass(t, &ends[0], &ends[1], now)
+			pass(t, &ends[1], &ends[0], now)
+		}
+		ends[0].Send(2, "a", make([]byte, 1<<20), now)
+		for range 10 {
+			var held []*pb.Slices
+			for slices, _ := ends[0].Cut(now); slices != nil; slices, _ = ends[0].Cut(now) {
+				held = append(held, slices)
+			}
+			now = now.Add(stall)
+			ends[late].Late(stall, now)
+			for _, slices := range held {
+				if _, err := ends[1].Take(slices, now); err != nil {
+					t.Fatal(err)
+				}
+			}
+			pass(t, &ends[1], &ends[0], now)
+		}
+		if unsent := ends[0].Unsent(2); unsent > 0 {
+			t.Errorf("with end %d late, %d bytes have yet to leave", late, unsent)
+		}
+	}
+}

@@ -95,9 +95,9 @@ func (w *window) clock(now time.Time) time.Duration {
 	return now.Sub(w.origin)
 }
 
-// acknowledge ends the flights up to one that arrived at some time, by the other end's clock.
+// acknowledge ends the flights up to one that arrived at some time, by the other end's clock. The two processes may have held it up for late.
 // The window grows only if more is waiting, since otherwise nothing has tried it.
-func (w *window) acknowledge(number uint64, arrived time.Duration, waiting bool, now time.Time) {
+func (w *window) acknowledge(number uint64, arrived, late time.Duration, waiting bool, now time.Time) {
 	var last flight
 	bytes := 0
 	for ; len(w.flights) > 0 && w.flights[0].number <= number; w.flights = w.flights[1:] {
@@ -108,7 +108,7 @@ func (w *window) acknowledge(number uint64, arrived time.Duration, waiting bool,
 	}
 	took, way := max(now.Sub(last.left), time.Microsecond), arrived-w.clock(last.left)
 	if last.gauges {
-		carried := float64(last.bytes) * float64(w.roundTrip+leastQueue) / float64(max(way-w.way, time.Microsecond))
+		carried := float64(last.bytes) * float64(w.roundTrip+leastQueue) / float64(max(way-w.way-late, time.Microsecond))
 		w.first = int(min(carried, firstWindow))
 		w.size = min(w.size, w.first)
 	} else if w.first > 0 { // other traffic may have held the padding up
@@ -123,7 +123,7 @@ func (w *window) acknowledge(number uint64, arrived time.Duration, waiting bool,
 		w.roundTrip += (took - w.roundTrip) / 4
 	}
 	w.roundTrip, w.flying, w.landed = min(w.roundTrip, longestRoundTrip), w.flying-bytes, now
-	queued, allowed, change := way-w.way, leastQueue+w.roundTrip/8, bytes
+	queued, allowed, change := max(way-w.way-late, 0), leastQueue+w.roundTrip/8, bytes
 	if queued > allowed || queued > allowed/2 && w.full(now) {
 		w.queuedAt = now
 	}

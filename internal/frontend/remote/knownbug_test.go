@@ -2,6 +2,7 @@ package remote
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -55,6 +56,35 @@ func TestKnownBugALongWriteOutlivesAClientThatIsCutOffFromItsProxy(t *testing.T)
 		var wrong error
 		if <-outcome; r.value("breaker") != "open" {
 			wrong = errors.New("it applied late")
+		}
+		knownbug.Shows(t, wrong)
+	})
+}
+
+// The path is wide, and lets packets through only every 200 ms. That delay passes for a queue, however small the window becomes.
+func TestKnownBugAPathThatStuttersThrottlesABusyClient(t *testing.T) {
+	story(t, 1, func(r *rig) {
+		g, p := r.gateway(), r.replicas[0]
+		r.must(do(r.Backend, put("k", strings.Repeat("v", 200))).err)
+		time.Sleep(3 * time.Second)
+		r.running.Go(func() {
+			for ; r.ctx.Err() == nil; time.Sleep(6 * ms) {
+				p.pause(true)
+				time.Sleep(200 * ms)
+				p.pause(false)
+			}
+		})
+		var outcomes []<-chan result
+		for ; len(outcomes) < 4000; time.Sleep(ms) {
+			outcomes = append(outcomes, start(g, get("k"), new(client)))
+		}
+		began := time.Now()
+		for _, outcome := range outcomes {
+			<-outcome
+		}
+		var wrong error
+		if time.Since(began) > time.Second {
+			wrong = fmt.Errorf("the last of 1,000 reads a second was %v late", time.Since(began))
 		}
 		knownbug.Shows(t, wrong)
 	})

@@ -148,7 +148,10 @@ func (b *Backend) Run(ctx context.Context, alive func()) error {
 			}
 		case seal := <-b.seals:
 			c.present(seal)
-		case <-ticker.C:
+		case due := <-ticker.C:
+			if c.current != nil {
+				c.current.lane.Late(time.Since(due), time.Now())
+			}
 			c.endpoints = *b.endpoints.Load()
 			if err := c.tick(time.Now()); err != nil {
 				return err

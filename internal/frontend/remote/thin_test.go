@@ -3,6 +3,7 @@ package remote
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -322,4 +323,20 @@ func TestTheWriteOfAClientThatCannotBeAskedHasOnlyItsUsualTime(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAShortChangeCostsNoAcknowledgementOfItsOwn(t *testing.T) {
+	story(t, 1, func(r *rig) {
+		const changes = 100
+		w, p, value := r.gateway().watch("k", ""), r.replicas[0], strings.Repeat("v", 100)
+		time.Sleep(time.Second)
+		before := p.packets.Load()
+		for range changes {
+			r.must(do(r.Backend, put("k", value)).err)
+			time.Sleep(50 * ms)
+		}
+		if r.sees(time.Second, w, slices.Repeat([]string{value}, changes)...); p.packets.Load()-before > changes*3/2 {
+			t.Errorf("%d changes took %d packets", changes, p.packets.Load()-before)
+		}
+	})
 }
