@@ -48,6 +48,8 @@ A smaller window does not shorten a wait for a processor, so it shrank to 1 KiB,
 | A floor of what was delivered in the last 300 ms | Not built. A thin link would then keep a queue of 300 ms, in which permits lapse. |
 | The kernel's round trip | Not built. It ends at a tunnel. |
 
+**Choice.** The first two. Neither changes what an idle process does with a long transfer.
+
 **Wrong guesses.** That stalls of 60 to 300 ms would show it. With a third of the time clear, the window grows back.
 
 **What is left.** A path that itself stutters by 70 ms or more can still throttle a name that makes a thousand calls a second, and b4ced4d7 did not: `TestKnownBugAPathThatStuttersThrottlesABusyClient`.
