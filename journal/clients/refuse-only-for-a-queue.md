@@ -38,7 +38,10 @@ Cells are thousands of calls a second that were answered within 300 ms, and the 
 **In a true overload the new rule is no better, and may be a sixth worse.** Against the highest peak it served 81% and 67% in time, though the loads were then only 1.6 and 2.4 times that. The cores were full, so what stands in the way is the cost of a refusal, which we did not change.
 With links of 4 Mbit/s that requests alone filled, both rules served next to nothing, and so did the new one with three replicas on one busy core. No run shows that timing the links helps.
 
-On nine separate machines a calm `grid` had none failing in 50 s, though hosts took 0.46 cores. A run of the earlier rule that day had 9% refused, with waits of 140 ms. These were not in turns, and the programs differed in more than the rule.
+A slow group gains. Three replicas shared one core, with round trips of 50 ms and waits of 150, and stood still for 2.5 s of 20 under 4,000 ops/s. In turns, the earlier rule (`bebeb338`) failed 14.7, 12.7 and 13.5% of calls, and this one 2.6, 0.3 and 0.8%.
+It serves more of the backlog late, so clients sent about four times as many copies. Both were prompt again after 2 to 3 s.
+
+On nine separate machines a calm `grid` had none failing in 50 s, though hosts took 0.46 cores. A run of the earlier rule that day had 9% refused, with waits of 140 ms. These were not in turns, and the programs differed in more than the rule. Those with this rule, here and below, lacked that day's work on waves of reconnects.
 
 **After a power cut there the load still does not return in time.** 70 to 75% were served, with batches waiting 180 to 260 ms, until the disks had been read at about 145 s. Two seconds later all were.
 Fixed rooms of 800, 500 and 300 calls served 66%, 58% and 50%. So no room does better: the processors are short until then, and a refusal costs those machines as many packets as an answer.
