@@ -74,8 +74,10 @@ Each row is one run, and gives the share that failed in two seconds from that ti
 | | and steps that grow, beside the opening | 21 | 7.8 | 4.6 | 2.3 | | over 42 |
 | after `writes` | parking, with steps of one size | 26 | 12 | 7.6 | 6.6 | 4.5 | 85 |
 | the same* | **as built** | 26 | 9.6 | 5.9 | 5.6 | 4.2 | over 80 |
+| | the same again | 29 | 9.5 | 5.8 | 6.0 | 14 | over 84; 1% failed at 80 |
 
-In the last run 10 to 27% failed from 54 to 76 s, though the state machine did not wait and the disk had no backlog. We did not find why. It had 73% of its chunks at 80 s, against 59% in the row above.
+In both of the last runs up to 27% failed between 50 and 76 s, with a median wait of 250 ms, though the state machine did not wait for the disk and that had no backlog. **We did not find why.**
+The narrow gaps are not ruled out, since the row above has no such spell. But it is an earlier build in other ways too, and the build before all this had a shorter one at 40 s. At 80 s they had 73% of their chunks, against 59%.
 Two runs with second tries, one of each build, are left out: the load itself ran 5 s late, and over half failed in most seconds.
 
 **On nine separate machines both targets are missed, for lack of processor.** The program gets 1.1 cores there, and calm `grid` needs 1.0. With parking and the new rule for overload, 60 to 75% were served from 25 s on, and few refusals were for cold keys.
