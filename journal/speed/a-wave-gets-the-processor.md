@@ -57,6 +57,7 @@ Nine replicas of **one** core each on a quiet machine, 90,000 controllers, 200 M
 
 **What stands in the way.** A survivor takes about 450 controllers a second on that core, and nearly all are back after 20 s. A few hundred then reach the end of their 20 s, and back off through the dead replicas' addresses.
 Of a returning controller's 1.5 ms or so, half is public-key arithmetic. One or two elections still follow the one that the kill causes. A wave that outlasts the TTL and the spell's minute still ends leases.
+One run showed that: three replicas shared one core of a busy machine, with 33,000 controllers. The two survivors failed renewals and lost 7,000 of their own clients, all were back after 113 s, and **1,995 leases ended.** The run of `bebeb338` beside it was cut off before its end.
 
 ## A gateway has two loops
 
