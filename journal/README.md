@@ -290,6 +290,7 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [A wave of reconnects gets the processor](speed/a-wave-gets-the-processor.md) | With 90,000 controllers and no gateway, four replicas were killed. |
 | [The state machine comes before the checkpointer, and a replica that lags sends its requests on](speed/who-works-first.md) | On nine separate cheap machines `grid` at 50,000 ops/s had a p50 of 84 to 120 ms and a p99 of 290 to 430, where the limit is 37. |
 | [What the slices cost a gateway, and a window that overlooks a busy process](speed/what-the-slices-cost-a-gateway.md) | The cost of the slices was unmeasured, and one noisy overload had served fewer calls than b4ced4d7. |
+| [The peak of `writes` gets less garbage and fewer misses, but no wider trust](speed/garbage-and-misses-at-the-peak.md) | The mix `writes` peaked at three times etcd, against a target of five. |
 
 ## Testing and measuring
 
