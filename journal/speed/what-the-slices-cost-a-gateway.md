@@ -57,3 +57,6 @@ Controllers with names of their own are spared 1 KiB a second each, and none of 
 
 **The fleet's targets.** The link's goroutine is 5% of a gateway's processor under `fleet`, and the loop that serves connections 42%, by b4ced4d7's profile. Of the 2 s in which a dispatch should outlast four deaths, a move takes 0.5 s at most.
 After a power cut the first write came 10 to 13 s on, and a controller leaves after 5 s without a renewal. So all shake hands again, whatever the link does.
+
+**A far gateway.** The testers' twelve scripts for thin and far links were run afterwards, and eleven passed. The twelfth pauses a replica that is 600 ms away, and allows writes to stall for 2.7 s.
+They stalled for 2.6 to 2.8 s, and three runs of five failed. In turns with four of those, bebeb338 took 2.6 to 2.7 s and passed each time. Whether these changes, the day's others or noise made the difference is not known.
