@@ -3,6 +3,7 @@ package remote
 import (
 	"bytes"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,13 +32,18 @@ func TestALateSealDisplacesNoNewerOne(t *testing.T) {
 	}
 }
 
-// holder keeps the replies to its requests.
+// holder keeps the replies to its requests, once it is on.
 type holder struct {
 	backend.Backend
 	held chan func()
+	on   *atomic.Bool
 }
 
 func (h holder) Submit(request backend.Request, done func(backend.Reply, error)) {
+	if !h.on.Load() {
+		h.Backend.Submit(request, done)
+		return
+	}
 	h.Backend.Submit(request, func(reply backend.Reply, err error) { h.held <- func() { done(reply, err) } })
 }
 
@@ -45,9 +51,11 @@ func (h holder) Submit(request backend.Request, done func(backend.Reply, error))
 func TestEachReplyKeepsItsOwnSeal(t *testing.T) {
 	for _, size := range []int{1, 100_000} {
 		story(t, 1, func(r *rig) {
-			g, p, h := r.gateway(), r.replicas[0], holder{r.Backend, make(chan func(), 2)}
+			h := holder{r.Backend, make(chan func(), 2), new(atomic.Bool)}
+			r.replicas[0].Backend = h // before any link reads it
+			g := r.gateway()
 			before := do(g, put("k", strings.Repeat("v", size)))
-			p.Backend = h
+			h.on.Store(true)
 			read := start(g, get("k"), new(client))
 			endRead, written := <-h.held, start(g, add("n"), new(client))
 			endWrite := <-h.held
