@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -234,5 +235,34 @@ func strikeABareMajority(t *testing.T, after time.Duration) {
 		g.Run(5 * time.Second)
 		g.ConvergesWithin(time.Second)
 		g.KeptItsEpoch()
+	})
+}
+
+// Each of the two takes the other for a new process, whose status it needs, and for late, which earns no status.
+func TestTwoReplicasThatEachAwaitTheOthersStatusHearEachOtherAgain(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		cast := g.Cast()
+		beats, statuses, forging := map[*node]uint64{}, map[*node]*protocol.Status{}, false
+		g.network.tamper = func(from, to *node, message protocol.Message) protocol.Message {
+			h, ok := message.(*protocol.Heartbeat)
+			if !ok || from == cast[2] || to == cast[2] {
+				return message
+			}
+			if beats[from], statuses[from] = h.Beat, cmp.Or(h.Status, statuses[from]); !forging {
+				return message
+			}
+			forged := *h
+			forged.Beat, forged.Echo, forged.Status = h.Beat+1<<40, beats[to]-100, statuses[from]
+			return &forged
+		}
+		g.KeepWriting()
+		g.Run(2 * time.Second)
+		forging = true
+		g.Run(200 * time.Millisecond)
+		forging = false
+		g.Run(5 * time.Second)
+		for _, n := range cast {
+			g.Demand(n.view().Absent == 0, "a replica is not heard")
+		}
 	})
 }
