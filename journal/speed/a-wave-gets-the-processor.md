@@ -61,6 +61,8 @@ One run showed that: three replicas shared one core of a busy machine, with 33,0
 
 ## A gateway has two loops
 
+**This was undone.** At 200,000 controllers on separate machines the last one had a dispatch no sooner: see [the runs](../results/2027-01-10-the-load-at-full-size.md).
+
 Two thirds of a broadcast is the kernel's sending, and one loop did all of it while a gateway's second core idled. One gateway of two cores had 16,000 controllers, and the replicas lost power. Two runs each, in turns:
 
 | | one loop | two |
