@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/base/timeline"
@@ -50,6 +51,7 @@ func TestSeatMovesToAnEmptyMachineAtANewAddress(t *testing.T) {
 		must(t, err)
 		must(t, os.WriteFile(m.DataDir+".toml", []byte(edit.Replace(string(text))+"\n"), 0o644))
 	}
+	edited := time.Now()
 	moved.Listen = address
 	must(t, moved.SetPaths(filepath.Join(t.TempDir(), "data"), filepath.Join(t.TempDir(), "mark")))
 	start(moved)
@@ -57,6 +59,8 @@ func TestSeatMovesToAnEmptyMachineAtANewAddress(t *testing.T) {
 		serves()
 		return moved.serving()
 	})
+	// The first replica alone may have let it in. Each has a second to take the edit up.
+	time.Sleep(time.Until(edited.Add(2 * time.Second)))
 	members, err := group[1].etcd().MemberList(t.Context())
 	if err != nil || members.Members[moved.Seat].ClientURLs[0] != "http://"+address.Client {
 		t.Fatal(members, err)
