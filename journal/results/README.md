@@ -9,6 +9,7 @@ Three pages sum up the runs until `ad3443f`: [the 77 promises](2027-01-07-the-77
 | date | page | commit | outcome |
 | --- | --- | --- | --- |
 | | **The promises** | | |
+| 2027-01-10 | [Attempts on echoes, refusals and orderly stops](2027-01-10-attempts-on-echoes-refusals-and-orderly-stops.md) | `6d16fe9c` | No wrong outcome in 3,042,467 writes; **three changed tests are weaker** |
 | 2027-01-10 | [The main job and the reproductions, after format 8](2027-01-10-the-main-job-and-the-reproductions-after-format-8.md) | `34fb588a` | None of 3,000,381 requests failed or was wrong |
 | 2027-01-10 | [A second tester's attempts on revert, restore and renewals](2027-01-10-attempts-to-break-the-second-fixes-to-tools-and-renewals.md) | `521a31ad` | Three more ways past the guard on counters; no wrong key in `revert`, and no overlap in 1,643 holds |
 | 2027-01-10 | [A second tester's attempts on the mended gateways and locks](2027-01-10-attempts-to-break-the-proof-of-a-client.md) | `521a31ad` | **A cancelled native write landed late,** and two blackouts named a refused key; 1,196 writes held |
