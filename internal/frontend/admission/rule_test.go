@@ -17,7 +17,7 @@ func (c Controller) admits(age time.Duration, standing Standing) (ahead int) {
 
 func TestAQueueSoLongThatAllOfItExpiresIsCut(t *testing.T) {
 	c := Controller{gauge: gauge{rate: 16 << 10}}
-	for range 15 {
+	for range 14 {
 		c.Observe(0, 16<<10, 3500*time.Millisecond)
 		c.Review(Period, 3500*time.Millisecond)
 	}
@@ -31,7 +31,7 @@ func TestAReplicaThatLagsKeepsItsClientsOnlyWhileItForwardsQuickly(t *testing.T)
 	for wait, keeps := range map[time.Duration]bool{50 * time.Millisecond: true, 420 * time.Millisecond: true, time.Second: false} {
 		var c Controller
 		wanted := int(offered * wait.Seconds())
-		for range 10 {
+		for range 100 {
 			waiting := min(wanted, c.admits(0, Lagging))
 			c.Observe(int(time.Duration(waiting)*Period/wait), waiting, wait)
 			c.Review(Period, 0)
@@ -61,6 +61,24 @@ func TestAgeRefusesOnlyACallThatWasGivenUp(t *testing.T) {
 		c.Review(Period, 0)
 		if old, dead := c.admits(givenUp, Abreast), c.admits(givenUp+1, Abreast); old != young || dead != leastRoom || c.admits(0, Abreast) != young {
 			t.Errorf("there is room for %d young calls, %d old ones and %d that were given up", young, old, dead)
+		}
+	}
+}
+
+func TestALateCallHasLessRoomWhileTheSocketsAreBehind(t *testing.T) {
+	c := Controller{room: 1000, pressure: heavy, gauge: gauge{lag: time.Second}}
+	if young, late := c.admits(0, Abreast), c.admits(lap+mild, Abreast); young != c.room || late > young/2 {
+		t.Errorf("there is room for %d young calls, and %d late ones", young, late)
+	}
+}
+
+// A replica that refuses most of its calls has a few that wait behind other replicas'.
+func TestAFewSlowCallsShowTheGroupsOwnDelayOnlyWhileNoneIsRefused(t *testing.T) {
+	for pressure, queues := range map[float64]bool{0: false, heavy: true} {
+		c := Controller{pressure: pressure, gauge: gauge{wait: 2 * time.Second, unloaded: prompt}}
+		c.Observe(1, 1, 2*time.Second)
+		if c.Review(Period, 0); c.Queue() > 0 != queues {
+			t.Errorf("at a pressure of %v the queue is %v", pressure, c.Queue())
 		}
 	}
 }
@@ -109,7 +127,7 @@ func TestABurstIsTakenAndAnOverloadRefused(t *testing.T) {
 			t.Errorf("%d of a burst were refused", refused)
 		}
 		q.offer(5, time.Second)
-		if refused, wait := q.offer(20, time.Second); refused == 0 || wait > 600*time.Millisecond {
+		if refused, wait := q.offer(20, time.Second); refused == 0 || wait > 500*time.Millisecond {
 			t.Errorf("after a second of overload %d were refused, and the rest wait %v", refused, wait)
 		}
 		q.offer(20, 2*time.Second)
@@ -139,7 +157,7 @@ func TestRefusalsStayFinalThroughASpurtAndInviteAgainAfterACalm(t *testing.T) {
 	if !q.Overloaded() || q.Room() < before {
 		t.Errorf("after a spurt the room is %d of %d, and the pressure %v", q.Room(), before, q.pressure)
 	}
-	if q.offer(5, fall); verdict() != Retry {
+	if q.offer(5, 3500*time.Millisecond); verdict() != Retry {
 		t.Error("refusals are final after a calm")
 	}
 }
@@ -147,7 +165,7 @@ func TestRefusalsStayFinalThroughASpurtAndInviteAgainAfterACalm(t *testing.T) {
 func TestWhatALongStallHasLeftIsSoonRefusedForGood(t *testing.T) {
 	for age, final := range map[time.Duration]bool{2 * time.Second: false, 5 * time.Second: true} {
 		var c Controller
-		for range 6 {
+		for range 5 {
 			for range 1000 {
 				c.Judge(Call{Age: age, Clients: 100}, Load{Others: 100}, Abreast)
 			}
