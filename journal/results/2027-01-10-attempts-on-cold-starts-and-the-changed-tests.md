@@ -29,6 +29,14 @@ Each old limit of the rule for overload was tried on the new rule. Five checks n
 | `TestALostChunkJustAfterAnEpochCostsNoWriteOfThatEpoch` | As strict: no demand changed. Without the wait in its set-up it fails. By its author's trace no checkpoint then exists, so the story destroys every copy of a record of the log. |
 | The rest, in `batcher`, `local`, `server`, `kv`, `checkpoint`, `wal` and `sim` | Only names, signatures or added cases. |
 
+Three later changes were read too.
+
+| change | verdict |
+| --- | --- |
+| `TestEachReplyKeepsItsOwnSeal` | As strict. Its holder is installed earlier, and holds from the same moment. |
+| `TestSeatMovesToAnEmptyMachineAtANewAddress` | The same demands, but **looser in time.** It lists the members 2 s after the edit, where it did as soon as the moved replica served. The old moment was a race. The new one does not check that an edit is taken up within a second. |
+| [A status for a late peer whose own is awaited](../bugs/two-replicas-waited-for-each-others-status.md) | By reading it is safe: it only sends a status where none was sent, and changes no rule for taking one. Its test passes, and fails on all three seeds without it. It was not tried on real processes. |
+
 ## On real replicas
 
 Each key had one writer. Clients sent puts over etcd's API, gave some up after 10 to 100 ms and wrote again elsewhere. They also read at any replica, added to counters with Keelhaul's client, and renewed 40 leases of 5 s.
