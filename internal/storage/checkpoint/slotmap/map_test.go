@@ -59,3 +59,20 @@ func FuzzSignedRecord(f *testing.F) {
 		}
 	})
 }
+
+func TestADamagedPageNumberMakesNoLongFile(t *testing.T) {
+	for _, number := range []uint32{1000, merkle.MaxPages, 1 << 31} {
+		state := merkle.New(merkle.Options{Key: testKey, ChunkSize: 64})
+		state.Put([]byte("key"), []byte("value"))
+		dir, whole := disk.NewMemory(0), state.Cut(true, 0)
+		w := NewWriter(dir, testKey, 4096)
+		w.Begin(Summary{}, whole, func(checksum.Hash) blobs.Place { return 1 })
+		whole.Pages[0].Number = number
+		for range 100 {
+			w.Step()
+		}
+		if w.Active() || dir.Used() != 0 {
+			t.Errorf("page %d: the map is kept, with %d bytes", number, dir.Used())
+		}
+	}
+}

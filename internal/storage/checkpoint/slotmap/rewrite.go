@@ -32,7 +32,11 @@ func (l *listing) counts() (pages, ranges uint32) {
 	return min(l.Pages[len(l.Pages)-1].Number+1, merkle.MaxPages), 1
 }
 
+// Page returns nil unless the last page is that of the last slot. Either number alone may be damaged, and it sets the file's length.
 func (l *listing) Page(number uint32) *Page {
+	if len(l.Slots) == 0 || l.Slots[len(l.Slots)-1].Number/merkle.PageSlots != l.Pages[len(l.Pages)-1].Number {
+		return nil
+	}
 	page := new(Page)
 	first, _ := merkle.SearchLeaves(l.Slots, number*merkle.PageSlots)
 	for _, slot := range l.Slots[first:] {
