@@ -45,3 +45,67 @@ The last three lacked [the collector's room](../speed/a-wave-gets-the-processor.
 A refusal costs these machines as many packets as an answer. So no room helps, and they are short of cores until the sweep ends.
 
 **Runs that were lost.** One on aged files could not grant its leases: two starved replicas were far behind, and calls at them hung. In one trial half of the load's machines missed their start, and so did all in the only wave of 90,000. The second question's wave was therefore answered on one machine.
+
+## Against `b4ced4d7`
+
+Three groups stood side by side, and each ran both programs, so a pair shares its machines. Semicolons separate the groups. Each program began from a copy of the same disks, which `b4ced4d7` had aged to 4.5 GB with 150 s of `writes`. Full-grown files have about 6.
+"Now" is `6d16fe9c`. Under `grid` the second group ran it first, and the others second; the fleets ran `b4ced4d7` first. The first group was the slowest under both.
+A program's four runs of `grid` followed each other with 25 s between. The hosts took 0.02 to 0.18 cores from the median replica, much less than in the trials.
+
+| | target | `b4ced4d7` | now |
+|---|---|---|---|
+| calm, 60 s: failed | none | missed its start; none; none | none in three |
+| p50, ms | | -; 67; 80 | 85; 69; 71 |
+| p99, ms | 120 | -; 178; 223 | 250; 160; 172 |
+| pinned to two cores, 30 s: failed | none | 12%; none; none | none in three |
+| p99, ms | | infinite; 238; 195 | 299; 156; 240 |
+| two replicas stopped for 50 ms in every 100, 30 s: failed | under 0.1% | 19%; 0.13%; 0.02% | none in three |
+| p99, ms | | infinite; 401; 397 | 352; 299; 311 |
+| a power cut: the first write, s | | 9.7; 7.3; 9.7 | 9.4; 10.1; 10.7 |
+| five seconds in a row at 80% | | over 133; 34; 37 | 38; 21; 29 |
+| at 90% | | over 133; 80; over 133 | 56; 39; 48 |
+| at 99% | 30, and 80 at the least | over 133 in three | over 134; 81; 101, which did not last |
+| served from 113 to 133 s | | 70%; 82%; 83% | 77%; 100%; 91% |
+| 90,000, four killed with the leader: all back, s | 30 | 100; not in 120; not in 120 | 22; 22; 39 |
+| leases lost | none | 0; 4,509; 41 | none in three |
+
+In the second group's wave under `b4ced4d7`, about 2,000 controllers also lacked a dispatch a minute after the run, though their watches were open. That was not traced, and did not happen under the new program.
+
+### 200,000 behind 12 gateways
+
+In one run four replicas were killed with the leader at 16 s and started at 30, and all nine lost power from 55 to 60 s. A dispatch is the time to the last controller. The last column has one loop in each gateway, [which is what stays](../speed/a-wave-gets-the-processor.md#a-gateway-has-two-loops).
+
+| | target | `b4ced4d7` | two loops | one loop |
+|---|---|---|---|---|
+| a dispatch: the median of twelve, s | 1 | 0.9; 1.0; 1.2 | 1.2; 1.4; 1.2 | 1.0; 1.3; 1.0 |
+| the longest | | 1.6; 1.8; 2.0 | 1.7; 2.0; 1.9 | 1.3; 1.7; 1.5 |
+| the longer of the two around the deaths | 2 | 1.0; 0.9; 1.2 | 1.4; 1.5; 1.3 | 1.3; 1.4; 1.3 |
+| after the power cut, half are back, s | | 20; 17; 18 | 24; 23; 23 | 24; 24; 23 |
+| 99% | | 40; 32; 35 | 40; 43; 43 | 42; 55; 38 |
+| all | 20 | 101; 60; 59 | 81; 114; 113 | 115; not in 115; 63 |
+| half have the first dispatch since | | 23; 20; 20 | 31; 30; 33 | 32; 34; 30 |
+| leases lost | none | 1; 0; 0 | 0; 48; 18 | 32; 281; 0 |
+
+No dispatch fell due within 4 s after the deaths, so that row misses the worst moment. Two controllers of one run with two loops were not back for a second at that time.
+
+**The power cut is worse than under `b4ced4d7`, and we have not found why.** The second loop was our guess, and is not the cause. The hosts took 0.6 to 1.5 cores from one or two gateways of each group in the later runs, and at most 0.6 in the first.
+That may explain the last controllers, but hardly the 10 s by which the middle one's dispatch is later. With two loops, twice as many renewals had no answer, so gateways may now queue what they used to refuse. Resumed watches also wait for each other now.
+The listed leases ended about 100 s after the power came back, when their holders' back-off had outlasted the minute for which time stands still.
+
+## Where the time goes now
+
+The same runs. A machine's use is the median's, in the third group.
+
+| job | took | the limit | half; 90%; the last | computing, cores | sending | disk | waiting, and for what | why the last were last |
+|---|---|---|---|---|---|---|---|---|
+| `grid`, 50,000 ops/s | p50 71 ms, p99 172; none failed | 34 ms | a batch's mean wait: 54; 60; 70 ms | program 1.03; tunnels and kernel 1.07; host 0.07; idle 0.84 | 39 Mbit/s; 25,000 packets | 16% busy; reads 13 MiB/s, writes 14 | for a core: 0.9 threads. [By stage](../speed/who-works-first.md): gathering, the entry, applying and storing, the seal | slower machines |
+| a power cut, until a replica serves | the first write at 10.7 s | 6 s | 8.4; 10.3; 13.5 s | not sampled | | | for the replay's reads | not traced |
+| from 30 to 90 s after it | 30 to 98% served, by the second | [53 s for 99% on such files](../storage/a-cold-key-holds-up-only-its-own-request.md#the-limit) | warming was not timed by machine | 1.12; 1.10; 0.12; 0.62 | 40; 30,000 | 31 MiB/s in 2,700 operations | for a core: 1.2 threads. A batch waited 217 ms, so calls were copied | all were alike |
+| the same in the second group | 86 to 99% served | the same | | 1.10; 1.07; 0.07; 0.74 | 31; 23,000 | 35 MiB/s in 3,100 operations | **for the disk.** A batch waited 86 ms | |
+
+## What stands in the way
+
+- **A power cut.** On the quickest machines it is the disk: its operations are used up, and 99% come at 81 s, against a limit of 53. On the others it is the cores. Being cold takes what little is spare, waits pass 300 ms, and copies then use up the rest, in spells.
+  Reaching 30 s needs fewer bytes on the disk, or a write that does not need its chunk on all nine. Neither was built.
+- **The calm p99.** The tunnels take as much as the program, and about one thread is always ready with no core. Applying was 28% of the program in a trial, with a flat profile.
+- **200,000 after a power cut.** The first write takes over 5 s, so all shake hands again. The load's own handshakes ran up to 22 s late, so these figures are partly the load's.

@@ -97,7 +97,8 @@ Three pages sum up the runs until `ad3443f`: [the 77 promises](2027-01-07-the-77
 | 2027-01-10 | [The cost of format 7](2027-01-10-the-cost-of-format-7.md) | `1ab0bc8` | None that showed; 20,000 fresh seeds held |
 | 2027-01-10 | [Attempts on gateways](2027-01-10-attempts-on-gateways.md) | `32098cb` | A damaged command line outlived its worker; the witness blamed a promised refusal; no wrong answer |
 | 2027-01-10 | [Attempts on overload and permits](2027-01-10-attempts-on-overload-and-permits.md) | `048fb18` | In the model, an overload never ended at a delay of 150 ms; a slow write fails through a gateway; no wrong answer |
-| 2027-01-10 | [The load at full size](2027-01-10-the-load-at-full-size.md) | `bebeb338` | **Half of the load still failed two minutes after a power cut;** calm machines are short of cores |
+| 2027-01-10 | [Overload and the peak against b4ced4d7](2027-01-10-overload-and-the-peak-against-b4ced4d7.md) | `6d16fe9c` | **Three times the peak now collapses the group,** with the rig running late |
+| 2027-01-10 | [The load at full size](2027-01-10-the-load-at-full-size.md) | `6d16fe9c` | No calm call failed, and 90,000 were back in 22 to 39 s; **99% took 81 s or more after a power cut, and 200,000 lost more leases in one** |
 | 2027-01-10 | [Where the time goes](2027-01-10-where-the-time-goes.md) | `b2c3261` | On separate machines, **a third of `grid` still fails 75 s after a power cut;** a burst of changes cost 200,000 controllers 1,052 leases, and none once mended; **`grid` is refused more than at `00e228b`** |
 | 2027-01-10 | [Attempts on deletions in slices](2027-01-10-attempts-on-deletions-in-slices.md) | `11197ade` | **An earlier log could replay to another root;** two programs of format 7 differ; no wrong answer from a group |
 | 2027-01-10 | [Attempts on the mirror and on revert](2027-01-10-attempts-on-the-mirror.md) | `e66a961` | **A missing file gave an older cut, and the advice of an interrupted revert undid good writes;** 153 cuts were exact |
