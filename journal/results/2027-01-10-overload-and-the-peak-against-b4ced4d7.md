@@ -57,3 +57,30 @@ The command had `--api keelhaul`, `--duration 7s`, and `--outstanding 500000` af
 
 No answer was wrong, and no lease was lost.
 
+## The peak
+
+On a third such machine, with at most 0.3% stolen, two cores a replica and no caps:
+
+    peak() { timeout 42 bench/measure peak --side $1 --mix grid --then '--mix writes' --size 100MB --plain --connections 1000 \
+        --disks /dev/shm --warm-up 3s --duration 7s -- --concurrency $2; }
+    for turn in 1 2 3; do peak ../old/bin/keelhaul 6144; peak bin/keelhaul 6144; peak etcd 2048; done
+
+| | `b4ced4d7` | `6d16fe9c` | etcd 3.7.4 |
+| --- | --- | --- | --- |
+| `grid`, ops/s | 165,543; 183,429; 183,424 | 182,696; 186,584; 190,321 | 25,340; 26,401; 25,388 |
+| µs an operation | 90; 78; 78 | 77; 77; 77 | 449; 432; 444 |
+| p99, ms | 92; 96; 80 | 77; 72; 74 | 233; 240; 248 |
+| `writes`, ops/s | 79,540; 97,019, and 0.03% failed; 104,686 | 101,471; 108,456; 112,839 | cut off |
+| µs an operation | 191; 160; 148 | 153; 146; 134 | |
+| p99, ms | 209; 270; 201 | 135; 119; 111 | |
+
+By medians, `grid` is 7.3 times etcd, and was 7.2; the target is 10. It gained 2%, and `writes` 12%, but the ranges overlap in both. No answer was wrong.
+Our limit of 42 s ended all three of etcd's runs during `writes`. Leave `timeout` out to get those figures.
+
+## Not run
+
+- `grid` at 50,000 ops/s and 2 GB under the caps, and the power cut.
+- etcd's peak on `writes`, any other `--concurrency`, and the peak with TLS.
+- An overload with etcd's real client, or with a generator that keeps up with Keelhaul's.
+- Both commits at one fixed overload, which would show whether `6d16fe9c` collapses sooner. At about 180,000 offered it did, in one run, and `b4ced4d7` did not.
+- Windows of 60 s, or long enough to see most stalls' recovery.

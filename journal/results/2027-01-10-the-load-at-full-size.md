@@ -71,6 +71,20 @@ A program's four runs of `grid` followed each other with 25 s between. The hosts
 
 In the second group's wave under `b4ced4d7`, about 2,000 controllers also lacked a dispatch a minute after the run, though their watches were open. That was not traced, and did not happen under the new program.
 
+### Ten minutes, with a mirror
+
+Each group went on with the program that it had, from 45 s after its run with a power cut. So these are not pairs. A mirror of the same program began its first base 90 s before, and overlapped the last 10 s of that run. The files grew to between 5.3 and 5.8 GB.
+
+| | the first group, now | the third, now | the second, `b4ced4d7` |
+|---|---|---|---|
+| failed, of 30 million | **3.3%** | none | 0.6% |
+| p50, p99, ms | 139, infinite | 96, 236 | 114, 516 |
+| the mirror's first base | 6 min 35 s | 7 min 7 s | not whole in 11 min |
+| its longest lag after that, s | 4.2, and over 2 in 9 of 291 readings | 0.9 | |
+
+The slowest group failed in spells of 5 to 15 s, in which hardly any call was answered within 300 ms. Two came in the first 20 s, and six in the second half. Their cause was not traced.
+They look like the spells after a power cut: the rule lets a queue grow to 500 ms before it refuses for good, and clients copy their calls at 300. Whether `b4ced4d7` would have done better on those machines was not measured; it failed 12% there when pinned.
+
 ### 200,000 behind 12 gateways
 
 In one run four replicas were killed with the leader at 16 s and started at 30, and all nine lost power from 55 to 60 s. A dispatch is the time to the last controller. The last column has one loop in each gateway, [which is what stays](../speed/a-wave-gets-the-processor.md#a-gateway-has-two-loops).
