@@ -25,10 +25,11 @@ import (
 
 // testdata has a recorded log for each of the rules, with what each step gave. recorder_test.go writes them.
 
-// fingerprints never change, but for the last, which moves up when a line is added. The logs of earlier rules were recorded by b4ced4d7.
+// fingerprints never change, but for the last, which moves up when a line is added. The logs before Rules8 were recorded by b4ced4d7.
 var fingerprints = map[format.Rules]string{
 	format.Unsliced: "d13add85",
 	format.Rules7:   "70107ea2",
+	format.Rules8:   "e783c3ca",
 	format.Current:  format.Fingerprint,
 }
 

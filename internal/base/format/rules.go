@@ -18,16 +18,18 @@ const (
 	// whole against the quota, a lease is revoked only once, and a salvage that has lost the totals assumes that there were endings.
 	// A producer's retirement leaves a row, a trail whose start was overtaken has a gap, and a waiting reserve takes the settings of trails.
 	Rules8 Rules = 8
+	// Rules9 differ from those in these ways:
+	Rules9 Rules = 9
 
 	// Current are the rules of the entries that this program makes.
-	Current = Rules8
+	Current = Rules9
 )
 
 // Known reports whether this program can apply an entry with these rules.
 func (r Rules) Known() bool { return r == Unsliced || Rules7 <= r && r <= Current }
 
 // Fingerprint is a hash of what the current rules make of a recorded log: see recorded_test.go in package kv, which checks it.
-const Fingerprint = "e783c3ca"
+const Fingerprint = "a8e5bd37"
 
 // Link returns the name by which replicas open a link on a lane. Builds that would apply an entry differently never agree on it.
 func Link(lane string) string { return fmt.Sprintf("keelhaul/%d-%s/%s", Wire, Fingerprint, lane) }
