@@ -76,7 +76,7 @@ func (c *gatewayFlags) add(flags *pflag.FlagSet) {
 	flags.StringVar(&c.Listen, "listen", "", "the address for clients, as host:port or :port")
 	flags.StringSliceVar(&c.Endpoints, "endpoints", nil, "some replicas' client addresses; it learns the others from them")
 	flags.StringVar(&c.HTTP, "http", "", "the address for /readyz, /metrics and /status (default: two ports above --listen)")
-	flags.StringSliceVar(&c.Advertise, "advertise", nil, "the gateways that clients are told of in place of the members, this one first (default: this one alone)")
+	flags.StringSliceVar(&c.Advertise, "advertise", nil, "the gateways that clients are told of in place of the members, with this one (default: this one alone)")
 	flags.StringVar(&c.memory, "connection-memory", "2GiB", "what open connections and calls may hold")
 }
 

@@ -21,7 +21,7 @@ type Config struct {
 	Endpoints []string
 	// Keys is the directory of its credentials, or empty for plain text.
 	Keys string
-	// Advertise has the addresses that clients are told when they ask for the members, this gateway's first.
+	// Advertise has the addresses that clients are told when they ask for the members. Complete puts this gateway's first.
 	Advertise []string
 	// InsecureClients is as for a replica: see [config.Config].
 	InsecureClients bool
@@ -57,12 +57,14 @@ func (c *Config) Complete() (err error) {
 	if c.Endpoints, err = addresses(c.Endpoints); err != nil || len(c.Endpoints) == 0 {
 		return fmt.Errorf("--endpoints: %w", cmp.Or(err, errors.New("give some replicas' client addresses")))
 	}
+	own := net.JoinHostPort(c.ownHost(host), strconv.Itoa(port))
 	if len(c.Advertise) == 0 {
-		c.Advertise = []string{net.JoinHostPort(c.ownHost(host), strconv.Itoa(port))}
+		c.Advertise = []string{own}
 	}
 	if c.Advertise, err = addresses(c.Advertise); err != nil || len(c.Advertise) > maxAdvertised {
 		return fmt.Errorf("--advertise: %w", cmp.Or(err, fmt.Errorf("give at most %d", maxAdvertised)))
 	}
+	c.putItselfFirst(own)
 	scheme := "http://"
 	if c.keys != nil {
 		scheme = "https://"
@@ -75,6 +77,46 @@ func (c *Config) Complete() (err error) {
 
 // maxAdvertised is within what etcd's member IDs tell apart.
 const maxAdvertised = 100
+
+// putItselfFirst lets all gateways be given one list. One that took itself for another would be its own witness of a blackout.
+// If no address is known as its own, the first may be that of a forwarded port, unless the certificate rules that out.
+func (c *Config) putItselfFirst(own string) {
+	_, ownPort, _ := split(own)
+	first, best := 0, 0
+	for i, address := range c.Advertise {
+		host, port, _ := split(address)
+		likeness := 0
+		if c.hasHost(host) {
+			if likeness = 1; port == ownPort {
+				likeness = 2
+			}
+		}
+		if likeness > best {
+			first, best = i, likeness
+		}
+	}
+	if best == 0 && c.keys != nil {
+		c.Advertise = slices.Insert(c.Advertise, 0, own)
+	} else {
+		c.Advertise = slices.Concat(c.Advertise[first:], c.Advertise[:first])
+	}
+}
+
+// hasHost reports whether clients can reach this gateway by a name or address.
+func (c *Config) hasHost(host string) bool {
+	if c.keys != nil {
+		return c.keys.first.Certificate.Leaf.VerifyHostname(host) == nil
+	}
+	listened, _, _ := split(c.Listen)
+	if listened != "" && !net.ParseIP(listened).IsUnspecified() {
+		return strings.EqualFold(host, listened)
+	}
+	interfaces, _ := net.InterfaceAddrs() // without them only its name is known
+	return strings.EqualFold(host, c.ownHost(listened)) || slices.ContainsFunc(interfaces, func(a net.Addr) bool {
+		network, is := a.(*net.IPNet)
+		return is && network.IP.Equal(net.ParseIP(host))
+	})
+}
 
 func (c *Config) ownHost(listened string) string {
 	if c.keys != nil {

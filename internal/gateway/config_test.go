@@ -53,6 +53,24 @@ func TestDefaultsFollowFromTheKeysAndThePort(t *testing.T) {
 	}
 }
 
+func TestAGatewayFindsItselfAmongThoseThatItAdvertises(t *testing.T) {
+	keys := newAuthority(t).Keys("gw-12")
+	for _, c := range []struct{ keys, listen, given, want string }{
+		{keys, ":2379", "10.11.0.1:2379,10.12.0.1:2379", "https://10.12.0.1:2379,https://10.11.0.1:2379"},
+		{keys, ":2389", "10.12.0.1:2379,10.12.0.1:2389", "https://10.12.0.1:2389,https://10.12.0.1:2379"},
+		{keys, ":2379", "10.11.0.1:2379,10.12.0.1:443", "https://10.12.0.1:443,https://10.11.0.1:2379"},
+		{keys, ":2379", "10.11.0.1:2379", "https://10.12.0.1:2379,https://10.11.0.1:2379"},
+		{"", "127.0.0.2:2379", "127.0.0.1:2379,127.0.0.2:2379", "http://127.0.0.2:2379,http://127.0.0.1:2379"},
+		{"", ":2379", "a.invalid:2379,127.0.0.1:2379", "http://127.0.0.1:2379,http://a.invalid:2379"},
+		{"", ":2379", "a.invalid:2379,b.invalid:2379", "http://a.invalid:2379,http://b.invalid:2379"},
+	} {
+		settings := Config{Listen: c.listen, Endpoints: []string{"n1:2379"}, Keys: c.keys, InsecureClients: true, Advertise: strings.Split(c.given, ",")}
+		if must(0, settings.Complete()); strings.Join(settings.Advertise, ",") != c.want {
+			t.Errorf("at %s, %s became %v", c.listen, c.given, settings.Advertise)
+		}
+	}
+}
+
 func TestKeysAreTakenUpWhileItServes(t *testing.T) {
 	authority := newAuthority(t)
 	dir := authority.Keys("gw-12")
