@@ -443,9 +443,11 @@ func (x *Envelope) GetSliced() bool {
 type Marks struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sieve starts anew, from whole if that is set. A link's first marks are fresh.
-	Fresh bool     `protobuf:"varint,1,opt,name=fresh,proto3" json:"fresh,omitempty"`
-	Whole []byte   `protobuf:"bytes,2,opt,name=whole,proto3" json:"whole,omitempty"`
-	Added []uint64 `protobuf:"fixed64,3,rep,packed,name=added,proto3" json:"added,omitempty"`
+	Fresh bool   `protobuf:"varint,1,opt,name=fresh,proto3" json:"fresh,omitempty"`
+	Whole []byte `protobuf:"bytes,2,opt,name=whole,proto3" json:"whole,omitempty"`
+	// Their bits are cleared first. So added has the marks that share one, and stay.
+	Removed []uint64 `protobuf:"fixed64,5,rep,packed,name=removed,proto3" json:"removed,omitempty"`
+	Added   []uint64 `protobuf:"fixed64,3,rep,packed,name=added,proto3" json:"added,omitempty"`
 	// The checksum of the sieve that results. The link ends if the replica's copy ever has another.
 	Sum           uint64 `protobuf:"fixed64,4,opt,name=sum,proto3" json:"sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -492,6 +494,13 @@ func (x *Marks) GetFresh() bool {
 func (x *Marks) GetWhole() []byte {
 	if x != nil {
 		return x.Whole
+	}
+	return nil
+}
+
+func (x *Marks) GetRemoved() []uint64 {
+	if x != nil {
+		return x.Removed
 	}
 	return nil
 }
@@ -1193,10 +1202,11 @@ const file_keelhaul_v1_gateway_proto_rawDesc = "" +
 	"\x05proof\x18\b \x01(\fR\x05proof\x12\x16\n" +
 	"\x06judged\x18\t \x01(\bR\x06judged\x12\x16\n" +
 	"\x06sliced\x18\n" +
-	" \x01(\bR\x06sliced\"[\n" +
+	" \x01(\bR\x06sliced\"u\n" +
 	"\x05Marks\x12\x14\n" +
 	"\x05fresh\x18\x01 \x01(\bR\x05fresh\x12\x14\n" +
-	"\x05whole\x18\x02 \x01(\fR\x05whole\x12\x14\n" +
+	"\x05whole\x18\x02 \x01(\fR\x05whole\x12\x18\n" +
+	"\aremoved\x18\x05 \x03(\x06R\aremoved\x12\x14\n" +
 	"\x05added\x18\x03 \x03(\x06R\x05added\x12\x10\n" +
 	"\x03sum\x18\x04 \x01(\x06R\x03sum\"\xda\x02\n" +
 	"\bDownward\x12\x12\n" +

@@ -52,13 +52,10 @@ type feed struct {
 }
 
 func (f *feed) mark(marks *pb.Marks) error {
-	if marks.Fresh || f.sieve == nil {
+	if f.sieve == nil {
 		f.sieve = new(sieve.Sieve)
-		copy(f.sieve[:], marks.Whole)
 	}
-	for _, mark := range marks.Added {
-		f.sieve.Add(sieve.Mark(mark))
-	}
+	f.sieve.Follow(marks.Fresh, marks.Whole, marks.Removed, marks.Added)
 	if f.sum = marks.Sum; f.sieve.Sum() != f.sum {
 		return errSieve
 	}

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -31,9 +32,12 @@ type marks struct {
 	// sieve has the marks that have been sent, and those that are unsent.
 	sieve  sieve.Sieve
 	unsent []uint64
-	// fresh is set if the replica must start its copy anew, and loose if this one has marks that have ended.
-	fresh, loose bool
-	reviewed     time.Time
+	// ended has marks that are still in the sieve. They are taken out together, once due is set.
+	ended []uint64
+	due   bool
+	// fresh is set if the replica must start its copy anew.
+	fresh    bool
+	reviewed time.Time
 }
 
 func weight(mark sieve.Mark) uint64 { return checksum.OfNumbers(uint64(mark)) }
@@ -65,9 +69,12 @@ func (m *marks) Unmark(start, end string) {
 	m.sum -= weight(mark)
 	if m.counts[mark] > 1 {
 		m.counts[mark]--
+		return
+	}
+	if delete(m.counts, mark); len(m.ended) < mostListed {
+		m.ended = append(m.ended, uint64(mark))
 	} else {
-		delete(m.counts, mark)
-		m.loose = true
+		m.fresh = true
 	}
 }
 
@@ -90,17 +97,37 @@ func (m *marks) startOver() {
 func (m *marks) news() *pb.Marks {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if !m.fresh && len(m.unsent) == 0 {
+	if !m.fresh && !m.due && len(m.unsent) == 0 {
 		return nil
 	}
-	news := &pb.Marks{Fresh: m.fresh, Added: m.unsent}
-	if m.fresh {
-		if news.Added = m.rebuild(); len(news.Added) > mostListed {
+	news := &pb.Marks{Added: m.unsent}
+	if m.due {
+		news.Removed, news.Added = m.prune()
+	}
+	if m.fresh || m.damaged || len(news.Removed)+len(news.Added) > min(len(m.counts), mostListed) {
+		if news = (&pb.Marks{Fresh: true, Added: m.rebuild()}); len(news.Added) > mostListed {
 			news.Added, news.Whole = nil, append([]byte(nil), m.sieve[:]...)
 		}
 	}
-	m.fresh, m.unsent, news.Sum = false, nil, m.sieve.Sum()
+	m.fresh, m.due, m.unsent, news.Sum = false, false, nil, m.sieve.Sum()
 	return news
+}
+
+// prune takes the marks that have ended out of the sieve, and returns what makes the replica's copy the same.
+func (m *marks) prune() (removed, added []uint64) {
+	removed, m.ended = m.ended, nil
+	for _, mark := range removed {
+		m.sieve.Remove(sieve.Mark(mark))
+	}
+	added = slices.DeleteFunc(m.unsent, func(mark uint64) bool { return m.counts[sieve.Mark(mark)] == 0 })
+	for mark := range m.counts {
+		if !m.sieve.Has(mark) {
+			m.sieve.Add(mark)
+			added = append(added, uint64(mark))
+		}
+	}
+	m.audit()
+	return removed, added
 }
 
 // rebuild returns all the marks. If one may be missing, the sieve passes every key until the process ends.
@@ -111,7 +138,7 @@ func (m *marks) rebuild() (all []uint64) {
 	if m.audit(); m.damaged {
 		all = []uint64{uint64(sieve.MarkOf("", ""))}
 	}
-	m.sieve, m.loose = sieve.Sieve{}, false
+	m.sieve, m.ended = sieve.Sieve{}, nil
 	for _, mark := range all {
 		m.sieve.Add(sieve.Mark(mark))
 	}
@@ -130,7 +157,7 @@ func (m *marks) review(now time.Time) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if now.Sub(m.reviewed).Abs() >= rebuildInterval {
-		m.reviewed, m.fresh = now, m.fresh || m.loose
+		m.reviewed, m.due = now, len(m.ended) > 0
 		m.audit()
 	}
 	if m.damaged {

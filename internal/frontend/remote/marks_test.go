@@ -113,6 +113,56 @@ func TestManyWatchesOutliveAMove(t *testing.T) {
 	})
 }
 
+func TestWatchesThatEndDoNotFillAThinLink(t *testing.T) {
+	story(t, 2, func(r *rig) {
+		g := r.gatewayOver(16_000)
+		for i := range 6000 {
+			if g.Mark(strconv.Itoa(i), strconv.Itoa(i)+"\x00"); i%50 == 0 {
+				time.Sleep(100 * ms)
+			}
+		}
+		stop := r.neighbour(g)
+		for i := range 30 {
+			g.Unmark(strconv.Itoa(i), strconv.Itoa(i)+"\x00")
+			time.Sleep(time.Second)
+		}
+		stop()
+	})
+}
+
+func TestTheReplicasSieveFollowsMarksThatComeAndGo(t *testing.T) {
+	var m marks
+	var copied sieve.Sieve
+	random, live, now := rand.New(rand.NewPCG(1, 0)), map[string]bool{}, time.Now()
+	for round := range 300 {
+		for range 1 + random.IntN([]int{10, 3000}[round%2]) {
+			key := strconv.Itoa(random.IntN([]int{50, 30_000}[random.IntN(2)]))
+			if live[key] = !live[key]; live[key] {
+				m.Mark(key, key+"\x00")
+			} else {
+				m.Unmark(key, key+"\x00")
+			}
+		}
+		now = now.Add(rebuildInterval / 2)
+		if err := m.review(now); err != nil {
+			t.Fatal(err)
+		}
+		pruned := m.due
+		if news := m.news(); news != nil {
+			copied.Follow(news.Fresh, news.Whole, news.Removed, news.Added)
+		}
+		var exact sieve.Sieve
+		for key, watched := range live {
+			if watched {
+				exact.Add(sieve.MarkOf(key, key+"\x00"))
+			}
+		}
+		if copied != m.sieve || pruned && copied != exact {
+			t.Fatalf("the sieves differ in round %d", round)
+		}
+	}
+}
+
 // The last writes before a blackout often lie in its gap, and the feed has passed them for every watch.
 func TestABlackoutEndsOnlyTheWatchesThatHeardOfItsGap(t *testing.T) {
 	story(t, 1, func(r *rig) {

@@ -58,6 +58,28 @@ func (s *Sieve) Add(m Mark) {
 	binary.LittleEndian.PutUint64(s[filterBits/8:], s.kinds()|1<<(m%(1<<kindBits)))
 }
 
+// Remove clears a mark's bits. Other marks may share them, and must be added again if they are to pass.
+func (s *Sieve) Remove(m Mark) {
+	for probe := range uint64(probes) {
+		index, bit := m.place(probe)
+		s[index] &^= bit
+	}
+	binary.LittleEndian.PutUint64(s[filterBits/8:], s.kinds()&^(1<<(m%(1<<kindBits))))
+}
+
+// Follow makes a change that the other copy has made. If fresh is set, it starts from whole.
+func (s *Sieve) Follow(fresh bool, whole []byte, removed, added []uint64) {
+	if fresh {
+		clear(s[copy(s[:], whole):])
+	}
+	for _, mark := range removed {
+		s.Remove(Mark(mark))
+	}
+	for _, mark := range added {
+		s.Add(Mark(mark))
+	}
+}
+
 // Has reports whether the bits of a mark are set.
 func (s *Sieve) Has(m Mark) bool {
 	for probe := range uint64(probes) {
