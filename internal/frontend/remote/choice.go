@@ -215,6 +215,7 @@ func (c *carrier) join(heard []*link, now time.Time) {
 }
 
 func (c *carrier) move(to *link) {
+	c.log.Info("using a replica", "address", to.address, "replica", fmt.Sprint("r", to.standing.Seat+1), "because", c.whyLeave())
 	if c.leave(); !c.timeAt.IsZero() {
 		c.moves++
 	}
@@ -223,7 +224,24 @@ func (c *carrier) move(to *link) {
 	c.marks.startOver()
 	to.lane.Probe()
 	delete(c.failures, to.address)
-	c.log.Info("using a replica", "address", to.address, "replica", fmt.Sprint("r", to.standing.Seat+1))
+}
+
+func (c *carrier) whyLeave() string {
+	switch l := c.current; {
+	case l == nil:
+		return "it has none"
+	case l.silent > l.patience()*3/4:
+		return "the last has fallen silent"
+	case l.grade() == dead:
+		return "the last does not hear it"
+	case l.grade() == troubled:
+		return "the last cannot serve: " + l.standing.Trouble
+	case l.grade() == weary:
+		return "the last lags"
+	case c.slow >= slowFor:
+		return "the last is slow"
+	}
+	return "the last has more gateways"
 }
 
 // learn takes the members' addresses if they evidently work from here, or if the members have changed.
