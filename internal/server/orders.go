@@ -10,6 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/server/goon"
 	"github.com/keelhaul/keelhaul/internal/server/members"
+	"github.com/keelhaul/keelhaul/internal/server/room"
 )
 
 // takeOrders adds the authority's calls to the HTTP that the client port serves.
@@ -27,6 +28,8 @@ func (s *server) takeOrders(rest http.Handler) http.Handler {
 			orders = http.HandlerFunc(s.takeRetirement)
 		case CertificatesPath:
 			orders = http.HandlerFunc(s.listCertificates)
+		case room.Path:
+			orders = http.HandlerFunc(s.reportRoom)
 		default:
 			rest.ServeHTTP(w, r)
 			return

@@ -1,12 +1,13 @@
 package server
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/format"
@@ -14,6 +15,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/replica"
+	"github.com/keelhaul/keelhaul/internal/server/room"
 	"github.com/keelhaul/keelhaul/internal/server/volumes"
 	"github.com/keelhaul/keelhaul/internal/server/worker"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
@@ -88,15 +90,21 @@ func (s *server) superseded() (names []string) {
 	return names
 }
 
-// diskFreeBytes returns the space that an unprivileged process may still use at path, or zero if the
-// disk does not say. A deleted data directory will be made again, so its nearest existing parent counts.
+// diskFreeBytes returns the space that is left at path, or zero if the disk does not say.
 func diskFreeBytes(path string) uint64 {
-	var stat syscall.Statfs_t
-	err := syscall.Statfs(path, &stat)
-	if parent := filepath.Dir(path); errors.Is(err, fs.ErrNotExist) && parent != path {
-		return diskFreeBytes(parent)
+	report, _ := room.At(path, "")
+	return report.FreeBytes
+}
+
+func (s *server) reportRoom(w http.ResponseWriter, _ *http.Request) {
+	boot, unknown := bootID()
+	report, err := room.At(s.config.DataDir, boot)
+	if err = errors.Join(unknown, err); err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
 	}
-	return stat.Bavail * uint64(stat.Bsize)
+	report.Site, report.Name = s.config.SiteID(), s.config.Name
+	_ = json.NewEncoder(w).Encode(report) // fails only if the client has gone
 }
 
 // diskError is the last error of the disk.
