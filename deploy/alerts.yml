@@ -15,6 +15,13 @@ groups:
       - record: job:keelhaul_last_reset_epoch:served
         expr: max by (job) (keelhaul_last_reset_epoch and keelhaul_serving == 1)
 
+      # The latest epoch that was audited, or 0 once auditing has been turned off in that epoch.
+      - record: job:keelhaul_epoch:audited
+        expr: >-
+          max by (job) (keelhaul_epoch and keelhaul_serving == 1 and keelhaul_audited == 1)
+          or 0 * (job:keelhaul_epoch:served == last_over_time(job:keelhaul_epoch:audited[7d]))
+          or max by (job) (last_over_time(job:keelhaul_epoch:audited[7d]))
+
       # No replica can tell a majority of old disks from a harmless blackout, but Prometheus remembers what was confirmed.
       # The first rule must come before the second, so that it sees the index of the last evaluation. A replica that does not serve may show an old one.
       - record: job_epoch:keelhaul_lost_after_index:max
@@ -68,6 +75,13 @@ groups:
         annotations:
           summary: "{{ $labels.job }} has been reset, and may have lost confirmed writes."
           description: "`keelhaul epochs` says what may be lost. After a power cut, a log with `reset-precaution` means that probably nothing was."
+
+      - alert: KeelhaulAuditingStopped
+        expr: (job:keelhaul_epoch:audited > 0) != job:keelhaul_epoch:served
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.job }} has lost its audit trails with its data, and records no writes."
+          description: "Restore a backup, or run `keelhaul audit enable` for each prefix."
 
       # Clients come back within seconds of a blackout, often before a replica's first scrape.
       - alert: KeelhaulLostWrite

@@ -151,6 +151,25 @@ tests:
           - { labels: '{alertname="KeelhaulLostWrite", job="keelhaul-late"}', value: 1 }
       - { eval_time: 85m, expr: ALERTS, exp_samples: [] }
 
+  - name: auditing that ends with an epoch pages until it is on again, and auditing that is turned off never does
+    interval: 1m
+    input_series:
+      - { series: 'keelhaul_epoch{job="keelhaul-wiped", instance="r1"}', values: 1x9 stale _x59 2x60 }
+      - { series: 'keelhaul_serving{job="keelhaul-wiped", instance="r1"}', values: 1x9 stale _x59 1x60 }
+      - { series: 'keelhaul_audited{job="keelhaul-wiped", instance="r1"}', values: 1x9 stale _x59 0x49 1x10 }
+      - { series: 'keelhaul_epoch{job="keelhaul-kept", instance="r1"}', values: 1x9 stale _x59 2x60 }
+      - { series: 'keelhaul_serving{job="keelhaul-kept", instance="r1"}', values: 1x9 stale _x59 1x60 }
+      - { series: 'keelhaul_audited{job="keelhaul-kept", instance="r1"}', values: 1x9 stale _x59 1x60 }
+      - { series: 'keelhaul_epoch{job="keelhaul-off", instance="r1"}', values: 1x9 stale _x59 2x60 }
+      - { series: 'keelhaul_serving{job="keelhaul-off", instance="r1"}', values: 1x9 stale _x59 1x60 }
+      - { series: 'keelhaul_audited{job="keelhaul-off", instance="r1"}', values: 1x4 0x4 stale _x59 0x60 }
+    promql_expr_test:
+      - { eval_time: 60m, expr: 'ALERTS{alertname="KeelhaulAuditingStopped"}', exp_samples: [] }
+      - eval_time: 115m
+        expr: count by (job) (ALERTS{alertname="KeelhaulAuditingStopped", alertstate="firing"})
+        exp_samples: [{ labels: '{job="keelhaul-wiped"}', value: 1 }]
+      - { eval_time: 125m, expr: 'ALERTS{alertname="KeelhaulAuditingStopped"}', exp_samples: [] }
+
   - name: a roll call pages if it lacks an index that was scraped, and not after an honest blackout
     interval: 1m
     input_series:

@@ -176,11 +176,13 @@ type Figures struct {
 	LeasesStandStill bool
 	// Filled says that the group is a reserve that serves.
 	Filled bool
+	// Audited says that there is an audit trail.
+	Audited bool
 }
 
 // Figures returns those of the last call.
 func (m *Machine) Figures() Figures {
-	return Figures{m.tx.meta.keys, m.tx.meta.leases, m.tx.meta.charged(), m.backup.takeSaved(), m.Timers.standstill.still, m.tx.meta.filled}
+	return Figures{m.tx.meta.keys, m.tx.meta.leases, m.tx.meta.charged(), m.backup.takeSaved(), m.Timers.standstill.still, m.tx.meta.filled, m.tx.meta.audited}
 }
 
 func (t *meta) charged() int64 { return t.dataBytes + t.staged.dataBytes }

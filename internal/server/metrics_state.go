@@ -15,6 +15,7 @@ import (
 type stateGauges struct {
 	keys, leases, dataBytes  atomic.Int64
 	leasesStandStill, filled atomic.Bool
+	audited                  atomic.Bool
 	backedUp                 atomic.Pointer[time.Time]
 }
 
@@ -24,6 +25,7 @@ func (g *stateGauges) note(figures kv.Figures) {
 	g.dataBytes.Store(figures.DataBytes)
 	g.leasesStandStill.Store(figures.LeasesStandStill)
 	g.filled.Store(figures.Filled)
+	g.audited.Store(figures.Audited)
 	if figures.BackedUp {
 		g.backedUp.Store(new(time.Now()))
 	}
@@ -35,12 +37,16 @@ func (g *stateGauges) register(with promauto.Factory) {
 	}
 	gauge("keys", "Keys in the state.", func() float64 { return float64(g.keys.Load()) })
 	gauge("leases", "Leases in the state.", func() float64 { return float64(g.leases.Load()) })
-	gauge("leases_stand_still", "1 while no time counts against leases, because many holders are out of touch.", func() float64 {
-		if g.leasesStandStill.Load() {
-			return 1
-		}
-		return 0
-	})
+	flag := func(name, help string, set *atomic.Bool) {
+		gauge(name, help, func() float64 {
+			if set.Load() {
+				return 1
+			}
+			return 0
+		})
+	}
+	flag("leases_stand_still", "1 while no time counts against leases, because many holders are out of touch.", &g.leasesStandStill)
+	flag("audited", "1 while the state has an audit trail.", &g.audited)
 	gauge("data_bytes", "What counts against the quota.", func() float64 { return float64(g.dataBytes.Load()) })
 	gauge("backup_age_seconds", "The time since a client told this worker that it had saved a backup, or +Inf.", func() float64 {
 		if at := g.backedUp.Load(); at != nil {

@@ -32,7 +32,7 @@ func TestMetricsShowTheStateAndOnlyABackupThatWasSaved(t *testing.T) {
 	for _, key := range []string{"a", "b", "c"} {
 		<-etcd.Watch(t.Context(), key, clientv3.WithCreatedNotify())
 	}
-	shows("keys 2", "leases 1", "leases_stand_still 0", "watches 3", "is_leader 1", "log_sync_seconds_count [1-9].*", `info\{group="`+m.GroupName()+`",name="r1",region="`+m.Region+`",version=".+"\} 1`)
+	shows("keys 2", "leases 1", "leases_stand_still 0", "audited 0", "watches 3", "is_leader 1", "log_sync_seconds_count [1-9].*", `info\{group="`+m.GroupName()+`",name="r1",region="`+m.Region+`",version=".+"\} 1`)
 	shows(`backup_age_seconds \+Inf`)
 	m.says("saved", "backup", filepath.Join(t.TempDir(), "backup"))
 	shows("backup_age_seconds [0-9].*")
