@@ -1,4 +1,4 @@
-// Package lookup keeps the look-up of a host's name out of a short timeout.
+// Package lookup keeps the look-up of a host's name out of a short timeout, and gives each of its addresses a turn.
 package lookup
 
 import (
