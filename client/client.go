@@ -14,6 +14,7 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/lookup"
 )
 
 // Config says how to reach one group. Only the endpoints are required. Each of Endpoints, MembersFile, Group and TLS
@@ -25,8 +26,8 @@ type Config struct {
 	// From a gateway it learns the other gateways.
 	Endpoints []string
 
-	// MembersFile is where the addresses that the client has learned outlive the program, with the id of
-	// their group. The file counts only with the same Endpoints and Group. Its failures go to [log/slog].
+	// MembersFile is where the addresses that the client has learned outlive the program, with the id and
+	// the epoch of their group. The file counts only with the same Endpoints and Group. Its failures go to [log/slog].
 	MembersFile string
 
 	// Group is the group's id in hexadecimal, as `keelhaul init` prints it. The
@@ -89,6 +90,7 @@ type Client struct {
 	shortcuts
 	config      Config
 	dials       *dials
+	names       lookup.Turns
 	tlsSessions tls.ClientSessionCache
 	// Whoever has sent to counting takes the census.
 	counting chan struct{}
@@ -149,6 +151,7 @@ func New(config Config) (*Client, error) {
 	if config.Dial != nil {
 		c.dials = newDials() // An address may mean anything to it.
 	}
+	c.names.Dialer.KeepAliveConfig = systemKeepAlive
 	c.tlsSessions = tls.NewLRUClientSessionCache(keptSessions)
 	c.shortcuts, c.witness.group = shortcuts{c}, group
 	c.hedge.minDelay, c.hedge.waits.doubt = config.HedgeAfter, firstPatience

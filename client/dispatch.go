@@ -58,7 +58,7 @@ func (c *Client) begin(ctx context.Context, request *pb.Request, awaited bool, d
 		c.calls.refused >= maxRefused && !call.renewal:
 		c.finish(call, nil, ErrBusy)
 	default:
-		call.floor = c.witness.newest
+		call.floor = c.floor()
 		if c.config.ForReserve {
 			request.ForReserve = c.forReserve()
 		}

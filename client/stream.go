@@ -234,9 +234,9 @@ func (c *Client) dialOptions(connection *connection) []grpc.DialOption {
 		grpc.WithIdleTimeout(0),
 	}
 	if c.config.Dial != nil {
-		options = append(options, grpc.WithContextDialer(c.config.Dial))
+		return append(options, grpc.WithContextDialer(c.config.Dial))
 	}
-	return options
+	return append(options, grpc.WithContextDialer(c.dial))
 }
 
 // checkHeaders checks the group that a stream's headers name, which took so long to come.

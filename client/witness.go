@@ -52,6 +52,7 @@ func (c *Client) observe(stamp Stamp, now time.Time) {
 		return
 	}
 	w.epochSeen = now
+	c.keepRoster()
 	if c.session.epoch != 0 && c.session.epoch < stamp.Epoch {
 		c.session = session{}
 	}

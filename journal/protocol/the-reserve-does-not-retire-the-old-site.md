@@ -16,3 +16,11 @@
 **Choice.** None yet. Option 3 is the one to build. `retire` now [counts the present members](../bugs/retire-said-retired-while-the-site-served.md), so its success can be relied on.
 
 **Wrong guesses.** That the order could be signed in advance at no risk.
+
+**Since then.** A client's file of members [keeps it from going back](../bugs/a-restarted-client-went-back-to-the-old-site.md). We looked at the old site again, and at two more options.
+
+4. The old site is told of its reserve, and asks it at each start and each second. If it waits for an answer, a dead reserve keeps the live site down after every blackout, which is far likelier than a takeover.
+   If it does not wait, it serves just when the sites are cut off from each other, which is when a takeover is likeliest to be a mistake. Either way, one machine of the reserve, or whoever answers at its address, could stop the live site for good, unless the answer has the authority's signature. That is option 2.
+5. The certificate that restores signs the order. It may delete every key at the old site anyway. But the old site lacks the revocations that were made since it went down, and an order, unlike a deletion, outlasts a restore. So any certificate with all rights that was ever stolen would be enough.
+
+Option 3 removes no wrong answer that a running `retire` leaves. Each of the others gives a way to stop a healthy region, in exchange for one command in a procedure that an operator already follows by hand. We judge that the greater risk.

@@ -3,6 +3,10 @@
 package controllers
 
 import (
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"strings"
@@ -48,6 +52,29 @@ func TestACallWaitsOutADeadNameServer(t *testing.T) {
 		c, lookUpsTake := s.connectByName(40 * time.Second)
 		lookUpsTake(5)
 		c.want("get k", "missing")
+	})
+}
+
+// The name's first address hangs, as a paused replica does, or is that of a reserve, which refuses as one that is cut off does.
+func TestANameLeadsPastAReplicaThatDoesNotServe(t *testing.T) {
+	play(t, func(s *scene, _ *driver) {
+		if s.language != "python" && s.language != "c" {
+			s.Skip("it cannot preload this machine's resolver")
+		}
+		refusing := startSite(s.T, 1, false, s.Dir()).Endpoints()[0]
+		for i, refuses := range []bool{false, true} {
+			_, port, _ := net.SplitHostPort(s.network.endpoints[i])
+			first, err := net.Listen("tcp", "127.0.0.2:"+port)
+			check(s.T, err)
+			defer first.Close()
+			if refuses {
+				go http.Serve(first, httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: refusing}))
+			}
+			c := s.drive(s.preloading("hosts", []string{"north.invalid:" + port}), time.Minute)
+			for range 3 {
+				c.want("get k", "missing")
+			}
+		}
 	})
 }
 

@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// So after a reboot it tries the reserve first, though the old site has come back and named its own.
+// So after a reboot it takes no answer of the old site's, though that has come back and named its own.
 func TestAClientsFileKeepsTheReservesMembers(t *testing.T) {
 	t.Parallel()
 	north, dir := startGroup(t, 1, true), t.TempDir()
@@ -41,7 +41,7 @@ func TestAClientsFileKeepsTheReservesMembers(t *testing.T) {
 
 	restartNorth()
 	north.keelhaul("put", "k", "north", "--endpoints", old, "--timeout", patience.String())
-	south.Kill(0)
+	restartSouth := south.Kill(0)
 	for _, d := range devices {
 		d.begin("get k")
 	}
@@ -51,6 +51,19 @@ func TestAClientsFileKeepsTheReservesMembers(t *testing.T) {
 		if text, _ := os.ReadFile(d.file); got != "unavailable" || !bytes.Contains(text, []byte(reserve)) {
 			t.Fatalf("while only the old site answers, a client gets %q, and %s has %s", got, d.file, text)
 		}
+	}
+	for i, language := range languages {
+		devices[i].driver = &driver{start(t, environment(language), language, "driver", "rtu", "3000"), t, map[string]int{}}
+		devices[i].begin("get k")
+	}
+	for _, d := range devices {
+		if got := d.next("= "); got != "unavailable" {
+			t.Errorf("after a reboot, the client of %s gets %q from the old site", d.file, got)
+		}
+	}
+	restartSouth()
+	for _, d := range devices {
+		d.comesTo("get k", "south")
 	}
 }
 

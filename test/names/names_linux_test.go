@@ -13,7 +13,6 @@ import (
 	"golang.org/x/net/dns/dnsmessage"
 
 	"github.com/keelhaul/keelhaul/client"
-	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi/nativetest"
 	"github.com/keelhaul/keelhaul/internal/kv"
 )
@@ -52,7 +51,7 @@ func answer(link net.Conn) {
 	link.Write(slices.Concat(binary.BigEndian.AppendUint16(nil, uint16(len(reply))), reply))
 }
 
-func TestKnownBugANameLeadsOnlyToItsFirstAddress(t *testing.T) {
+func TestANameLeadsPastAnAddressThatHangs(t *testing.T) {
 	g := nativetest.Start(1, kv.Limits{})
 	defer g.Close()
 	_, port, _ := net.SplitHostPort(g.Endpoints()[0])
@@ -73,5 +72,8 @@ func TestKnownBugANameLeadsOnlyToItsFirstAddress(t *testing.T) {
 	if err := get("well.test.", time.Minute); err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Shows(t, get("paused.test.", 2*time.Second))
+	// A connection is given up for dead only after 10 s.
+	if err := get("paused.test.", 9*time.Second); err != nil {
+		t.Fatal(err)
+	}
 }

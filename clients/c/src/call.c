@@ -116,6 +116,8 @@ static void fail_attempt(struct call *call, enum failure failure, const char *ca
     snprintf(words, sizeof words, "%s: %s", call->client->urls[call->attempt.endpoint], cause);
     end_attempt(call);
     call->overdue = false;
+    if (failure != CROWDED && failure != BUSY)
+        khi_shun(call);
     khi_fail_at(call, call->attempt.endpoint, failure, words);
     bool writes = call->kind == NUMBERED_WRITE || call->kind == PLAIN_WRITE;
     if ((failure == LOST || failure == SILENT) && call->attempt.sent && writes)
@@ -154,9 +156,10 @@ static void digest(const char *body, size_t size, char text[DIGEST_TEXT_SIZE], c
 /* libcurl calls this just before it sends. If a connection that it has reused closes without a reply, it would send
  * the request again by itself, and an add would count twice. */
 static int on_connected(void *arg, char *remote, char *local, int remote_port, int local_port) {
-    (void)remote, (void)local, (void)remote_port;
-    struct attempt *attempt = arg;
-    if (attempt->sent)
+    (void)local, (void)remote_port;
+    struct call *call = arg;
+    struct attempt *attempt = &call->attempt;
+    if (attempt->sent || (attempt->misled = !khi_may_use(call, remote)))
         return CURL_PREREQFUNC_ABORT;
     attempt->sent = true;
     attempt->local_port = local_port;
@@ -265,7 +268,8 @@ static bool send_body(struct call *call, const char *body) {
     ok = ok && SET(FRESH_CONNECT, (long)call->connects_anew) &&
          SET(FORBID_REUSE, (long)(attempt->endpoint != client->home));
     ok = ok && (!client->ca || (SET(CAINFO, client->ca) && SET(CAPATH, (char *)NULL)));
-    ok = ok && SET(PREREQFUNCTION, on_connected) && SET(PREREQDATA, (void *)attempt);
+    ok = ok && SET(PREREQFUNCTION, on_connected) && SET(PREREQDATA, (void *)call);
+    ok = ok && SET(OPENSOCKETFUNCTION, khi_open_socket) && SET(OPENSOCKETDATA, (void *)call);
     ok = ok && SET(SOCKOPTFUNCTION, khi_note_socket) && SET(SOCKOPTDATA, (void *)client);
     ok = ok && SET(WRITEFUNCTION, on_received) && SET(WRITEDATA, (void *)call);
     ok = ok && SET(HEADERFUNCTION, on_header) && SET(HEADERDATA, (void *)attempt);
@@ -278,8 +282,8 @@ static void begin_attempt(struct call *call, int64_t now) {
     kh_client *client = call->client;
     free(call->attempt.received);
     size_t endpoint = call->kind == PROBE ? call->attempt.endpoint : client->home;
-    call->attempt = (struct attempt){.endpoint = endpoint, .seen = client->stamp, .began = now, .heard = now};
-    call->request = khi_with_stamp(call->request, "seen", client->stamp);
+    call->attempt = (struct attempt){.endpoint = endpoint, .seen = khi_floor(client), .began = now, .heard = now};
+    call->request = khi_with_stamp(call->request, "seen", call->attempt.seen);
     char *body = cJSON_PrintUnformatted(call->request);
     if (!body || !send_body(call, body))
         khi_give_up(call, "", "out of memory");
@@ -347,6 +351,7 @@ static void take_reply(struct call *call) {
     }
     if (call->overdue) /* It has answered after all, and its connection is open. */
         client->home = call->attempt.endpoint;
+    khi_forgive(call, false);
     bool telling = asked_wait(call) == 0 && call->attempt.length / SLOWEST_LINK < PATIENCE_MS;
     khi_answered(call, telling ? call->attempt.answered - call->attempt.asked : -1);
     khi_observe(client, khi_stamp(reply), header(&call->attempt, "Keelhaul-Seal"));
@@ -375,7 +380,12 @@ static void take_answer(struct call *probe) {
 
 static void finish_attempt(struct call *call, CURLcode code) {
     const char *trouble;
-    if (code != CURLE_OK)
+    bool none_left = code == CURLE_COULDNT_CONNECT && call->attempt.passed_over && !call->attempt.sent;
+    if (none_left)
+        khi_forgive(call, true);
+    if (none_left || call->attempt.misled) /* It has not failed, and begins again. */
+        end_attempt(call);
+    else if (code != CURLE_OK)
         fail_attempt(call, khi_explain(call, code), call->attempt.trouble);
     else if ((trouble = check_reply(call)))
         fail_attempt(call, LOST, trouble);
@@ -415,6 +425,7 @@ static void meet_silence(struct call *call, int64_t now) {
     size_t endpoint = call->attempt.endpoint;
     int64_t since = call->attempt.began;
     if ((call->overdue = call->stays && call->attempt.sent && now < call->deadline)) {
+        khi_shun(call);
         khi_move_on(call, endpoint, SILENT);
     } else {
         khi_drop_unsent(call);

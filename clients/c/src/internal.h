@@ -5,6 +5,7 @@
  *   route.c    where a call goes next, how long it waits there, and when a refusal has become the group's
  *   endpoints.c  their list, and the one group that it stands for
  *   roster.c   the addresses that it learns, and which endpoint is next
+ *   hosts.c    which of a name's addresses is next
  *   tls.c      the client's files, and what a failed handshake means
  *   process.c  what a fork leaves to the child
  *   json.c     the API's numbers and bytes
@@ -49,11 +50,21 @@ struct outcome {
     char refusal[32], message[KH_ERROR_SIZE];
 };
 
+enum { HOST_SIZE = 46, MAX_SHUNNED = 24 };
+
+/* An IP address of an endpoint's name, which has failed. */
+struct shunned {
+    char url[128], host[HOST_SIZE];
+};
+
 /* One copy of a request, to one replica. Times are those of khi_now. */
 struct attempt {
     CURL *transfer; /* NULL once it has ended */
     struct curl_slist *headers;
     size_t endpoint;
+    char host[HOST_SIZE]; /* the endpoint's IP address, once that is known */
+    bool passed_over;     /* a shunned one */
+    bool misled;          /* onto an old connection to a shunned one */
     kh_stamp seen;
     char tie[17]; /* by which a reply names the request */
     bool sent;
@@ -121,6 +132,7 @@ struct roster {
     char *given, *given_group, *members, *file;
     char *saved;       /* what the file holds, or NULL */
     int64_t save_at;   /* after a failure */
+    uint64_t epoch;    /* the newest that the file has had */
     unsigned checksum; /* of the members' list, as the group last sent it */
     bool learns, secure;
     bool direct;   /* A member's own address is known to work. */
@@ -131,6 +143,8 @@ struct roster {
 struct kh_client {
     char **urls;
     struct roster roster;
+    struct shunned shunned[MAX_SHUNNED]; /* a ring, which has taken so many `shunnings` */
+    size_t shunnings;
     size_t endpoints, home; /* Home gets every request, until it fails one. */
     size_t silences;        /* attempts that have timed out since the last answer */
     size_t owed_answers;    /* for the calls that it has repeated in an overload */
@@ -216,6 +230,8 @@ void khi_end_census(kh_client *client);
 bool khi_open_roster(kh_client *client, const char *file, bool learns);
 void khi_close_roster(kh_client *client);
 void khi_leave_home(kh_client *client);
+/* The lowest stamp that an answer may have. */
+kh_stamp khi_floor(const kh_client *client);
 /* Takes note of an answer, or a line of a watch, that has been checked. It may renumber the endpoints. */
 void khi_heard_from(struct call *call, const cJSON *reply);
 const char *khi_setting(const char *given, const char *variable);
@@ -224,6 +240,16 @@ char *khi_absolute(const char *path);
 /* After a power cut, the file has its old content or the new. It follows a link, and spares a device.
  * A failure sets errno. */
 bool khi_replace_file(const char *file, const char *head, const char *rest, size_t size);
+
+/* hosts.c */
+
+/* For CURLOPT_OPENSOCKETFUNCTION, with the call. */
+curl_socket_t khi_open_socket(void *arg, curlsocktype purpose, struct curl_sockaddr *to);
+/* Returns whether an IP address is not shunned. It is then the attempt's. */
+bool khi_may_use(struct call *call, const char *host);
+void khi_shun(const struct call *call);
+/* Ends the shunning of the attempt's address, or of all that its endpoint has. */
+void khi_forgive(const struct call *call, bool all);
 
 /* tls.c */
 

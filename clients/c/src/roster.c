@@ -2,6 +2,7 @@
  * ones are those that were given, until a member's own address is known to work. Then they are the members. */
 #include <errno.h>
 #include <fcntl.h>
+#include <inttypes.h>
 #include <limits.h>
 #include <stdlib.h>
 #include <string.h>
@@ -21,6 +22,13 @@ void khi_leave_home(kh_client *client) {
         client->home = client->endpoints + roster->spare_turn++ % roster->spares;
     else
         client->home = (roster->last_usual + 1) % client->endpoints;
+}
+
+/* A group's epoch may have fallen by a day's worth while the client was off, as with wrong clocks. The client has no
+ * seal then with which to raise it again. A site that was succeeded is 30 days behind. */
+kh_stamp khi_floor(const kh_client *client) {
+    const uint64_t day = 24 * 3600 * 10000, kept = client->roster.epoch;
+    return client->stamp.epoch == 0 && kept > day ? (kh_stamp){kept - day, 0} : client->stamp;
 }
 
 /* ---- Lists of addresses ---- */
@@ -122,7 +130,7 @@ static bool arrange(kh_client *client) {
     return true;
 }
 
-/* ---- The file, which is "CRC GROUP DIRECT ADDRESS,ADDRESS\n" in every language's client ---- */
+/* ---- The file, which is "CRC GROUP DIRECT ADDRESS,ADDRESS EPOCH\n" in every language's client ---- */
 
 bool khi_replace_file(const char *file, const char *head, const char *rest, size_t size) {
     char target[PATH_MAX], draft[PATH_MAX + sizeof ".new2147483647"];
@@ -167,10 +175,11 @@ static void save_if_due(kh_client *client) {
     struct roster *roster = &client->roster;
     if (!roster->file || !roster->members || khi_now() < roster->save_at)
         return;
-    char head[10], *record = malloc(strlen(group_of(client)) + strlen(roster->members) + sizeof " false \n");
+    char head[10], *record = malloc(strlen(group_of(client)) + strlen(roster->members) + sizeof " false  \n" + 20);
     if (!record)
         return;
-    sprintf(record, "%s %s %s\n", group_of(client), roster->direct ? "true" : "false", roster->members);
+    sprintf(record, "%s %s %s %" PRIu64 "\n", group_of(client), roster->direct ? "true" : "false", roster->members,
+            roster->epoch);
     bool saved = roster->saved && !strcmp(record, roster->saved);
     if (!saved) {
         write_checksum(head, roster, record);
@@ -193,9 +202,10 @@ static bool take_file(kh_client *client, char *text) {
     if (strncmp(head, text, 9) || !(roster->saved = strdup(text + 9)))
         return false;
     const char *group = strtok_r(text + 9, " ", &rest), *direct = strtok_r(NULL, " ", &rest);
-    const char *members = strtok_r(NULL, "\n", &rest);
+    const char *members = strtok_r(NULL, " \n", &rest), *epoch = strtok_r(NULL, " \n", &rest);
     if (!members || !(roster->members = addresses_in(members)))
         return false;
+    roster->epoch = epoch ? strtoull(epoch, NULL, 10) : 0;
     roster->checksum = UNKNOWN_LIST;
     roster->direct = !strcmp(direct, "true");
     khi_keep_header(&client->group, "Keelhaul-Group", group);
@@ -242,6 +252,8 @@ void khi_heard_from(struct call *call, const cJSON *reply) {
         roster->direct = direct;
         roster->checksum = arrange(client) ? roster->checksum : UNKNOWN_LIST;
     }
+    kh_stamp newest = khi_before(client->stamp, khi_stamp(reply)) ? khi_stamp(reply) : client->stamp;
+    roster->epoch = newest.epoch ? newest.epoch : roster->epoch;
     save_if_due(client);
 }
 

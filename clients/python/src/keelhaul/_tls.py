@@ -6,10 +6,10 @@ import selectors
 import ssl
 from collections.abc import Callable
 from dataclasses import dataclass
-from http.client import HTTPConnection
 from typing import Any, NoReturn, TypeVar
 
 from ._background import no_fork
+from ._hosts import Connection, Hosts
 from ._route import ShutOut
 
 File = str | os.PathLike[str]
@@ -85,11 +85,11 @@ class _SteppingSocket(ssl.SSLSocket):
                     raise TimeoutError("timed out")
 
 
-class SecureConnection(HTTPConnection):
+class SecureConnection(Connection):
     sock: ssl.SSLSocket
 
-    def __init__(self, address: str, patience: float, context: ssl.SSLContext) -> None:
-        super().__init__(address, timeout=patience)
+    def __init__(self, address: str, patience: float, hosts: Hosts, context: ssl.SSLContext) -> None:
+        super().__init__(address, patience, hosts)
         self._context = context
 
     def connect(self) -> None:

@@ -25,6 +25,7 @@ from ._background import Inheritable, event_like, mind_this_threads_end, now, st
 from ._departures import Departure, TimelyResponse, drop_unsent
 from ._endpoints import Answer, Census, addresses_of, group_of
 from ._errors import Refused, Unavailable, UnknownOutcome
+from ._hosts import Connection, Hosts
 from ._roster import Roster
 from ._route import TROUBLES, Busy, Crowded, Damaged, Declined, Overdue, Pace, Route, ShutOut
 from ._tls import Credentials, SecureConnection, explained
@@ -101,6 +102,7 @@ class Transport(Inheritable):
         self.listening: dict[socket.socket, tuple[str, float]] = {}
         group = group_of(group.strip()) if group.strip() else ""
         self._roster = Roster(addresses, group, None if only_endpoints else members_file)
+        self._hosts = Hosts()
         self._learns = not only_endpoints
         self.pace = Pace()
         self.timeout = timeout
@@ -145,6 +147,11 @@ class Transport(Inheritable):
         return self._roster.usual
 
     @property
+    def floor(self) -> Stamp:
+        """The lowest stamp that an answer may have."""
+        return max(self.stamp, Stamp(self._roster.floor, 0))
+
+    @property
     def guesses(self) -> int:
         """If home may be out of this client's reach for good, how many such endpoints there are."""
         return self._roster.guesses
@@ -153,10 +160,12 @@ class Transport(Inheritable):
         """Take note of an answer, or a line of a watch, that has been checked."""
         with self.news:
             if GROUP in self._witness:
-                self._roster.answered(address, self._witness[GROUP], reply.get("members") if self._learns else None)
+                epoch, members = max(self.stamp, stamp_of(reply)).epoch, reply.get("members") if self._learns else None
+                self._roster.answered(address, self._witness[GROUP], epoch, members)
 
     def leave(self, address: str) -> None:
         with self.news:
+            self._hosts.leave(address)
             if address == self.home:
                 self._roster.move_on()
                 while self._idle:
@@ -200,7 +209,7 @@ class Transport(Inheritable):
                 break
             if not self.find_group(route, deadline):
                 continue
-            request = Request(name, fields, self.stamp, deadline)
+            request = Request(name, fields, self.floor, deadline)
             request.may_be_late = late is not None
             address, connection, sent, began = self.home, None, None, now()
             try:
@@ -313,9 +322,9 @@ class Transport(Inheritable):
         except OSError as error:
             raise ShutOut("certificate", str(error)) from error
         if context:
-            connection = SecureConnection(address, patience, context)
+            connection = SecureConnection(address, patience, self._hosts, context)
         else:
-            connection = HTTPConnection(address, timeout=patience)
+            connection = Connection(address, patience, self._hosts)
         try:
             _open(connection, longest)
         except OSError as error:

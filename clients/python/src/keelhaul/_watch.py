@@ -28,7 +28,7 @@ def watch(
         if not transport.find_group(route, now() + transport.timeout):
             continue
         address = transport.home
-        request = Request("watch", span | stamp_field("after", after), transport.stamp)
+        request = Request("watch", span | stamp_field("after", after), transport.floor)
         items: list[Json] = []
         try:
             for line in _lines(transport, route, address, request):
