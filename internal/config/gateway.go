@@ -124,7 +124,6 @@ func SpareOptions(content []byte) []byte { return (&spare{Config: content}).enco
 // LoadGatewayOptions gives use the words of a gateway's file of flags. If that is damaged it gives it those of the spare copy, and says why.
 // As for a replica, a change that keeps the length or cuts the end off is damage: see isEdit.
 func LoadGatewayOptions(path, keys string, use func(words []string) error) (damage, _ error) {
-	words := func(content []byte) []string { return strings.Fields(string(userfile.Text(content))) }
 	content, damage := readFile(path)
 	good := readSpare(filepath.Join(keys, OptionsSpareFile))
 	switch {
@@ -134,12 +133,12 @@ func LoadGatewayOptions(path, keys string, use func(words []string) error) (dama
 	case good != nil && !bytes.Equal(content, good.Config) && (len(content) == len(good.Config) && !bytes.HasSuffix(content, []byte("\n\n")) || bytes.HasPrefix(good.Config, content)):
 		damage = errors.New("it differs from the spare copy, but has kept its length or lost its end; if you changed it, add an empty line at its end to confirm that")
 	default:
-		if damage = use(words(content)); damage == nil {
+		if damage = use(wordsOfFlags(content)); damage == nil {
 			return nil, nil
 		}
 	}
 	if damage = fmt.Errorf("%s: %w", path, damage); good == nil {
 		return nil, damage
 	}
-	return damage, use(words(good.Config))
+	return damage, use(wordsOfFlags(good.Config))
 }
