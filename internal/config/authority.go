@@ -29,6 +29,7 @@ import (
 //	authority/issued/NAME.crt   each client's certificates, the latest first
 //	authority/revoked           the signed list, of which keys/rN/revoked are copies
 //	authority/manifest          the latest manifest, of which keys/rN/manifest are copies: see seats.go
+//	authority/reserves          see reserves.go
 //	keys/NAME/                  what is handed to a client or a replica
 type Authority struct {
 	// Group is one replica's configuration, without credentials.

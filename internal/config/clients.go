@@ -99,6 +99,9 @@ func (a *Authority) LearnRecords(old *Authority) error {
 		return err
 	}
 	defer unlock()
+	if err := a.learnReserves(old); err != nil {
+		return err
+	}
 	names, err := old.recordedNames()
 	if err != nil || len(names) == 0 {
 		return err

@@ -31,7 +31,7 @@ type Config struct {
 	Seat   int // from 0
 	Tenure manifest.Tenure
 	Group  [16]byte
-	// Succession is 0, or for a reserve one more than that of the group which it succeeds.
+	// Succession is 0, or for a reserve more than that of the group which it succeeds.
 	Succession uint8
 	// Region is the name that people know the group by. It is only shown, and may be empty.
 	Region string

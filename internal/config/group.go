@@ -3,7 +3,6 @@ package config
 import (
 	"encoding/binary"
 	"fmt"
-	"math"
 )
 
 // GroupID is the half of the group's id that clients and backups have. A reserve shares it with the group that it succeeds.
@@ -59,13 +58,8 @@ func firstGeneration(id identity, shared keyFiles) uint64 {
 // FirstGeneration is the lowest that a certificate of this site's replicas has.
 func (c *Config) FirstGeneration() uint64 { return uint64(c.Succession) * ReserveGeneration }
 
-// successor returns the id and the succession of a new reserve for this group.
-func (c *Config) successor(hashKey []byte) ([16]byte, uint8, error) {
-	if c.Succession == math.MaxUint8 {
-		return [16]byte{}, 0, fmt.Errorf("a group can have only %d successors, one after another", math.MaxUint8)
-	}
-	return reserveID(c.Group, c.Succession+1, groupOf(hashKey)), c.Succession + 1, nil
-}
+// SuccessionIn returns the succession of a reserve, given its SiteID.
+func SuccessionIn(site uint64) uint8 { return uint8(site >> 56) }
 
 // ReserveFor returns GroupID if this group is a reserve, and otherwise zero.
 func (c *Config) ReserveFor() uint64 {

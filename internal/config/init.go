@@ -140,8 +140,10 @@ func (p Plan) build(replicas []Replica, format func(*Config) error) (configs []*
 		// Its backup is likely to be restored here.
 		authority.self, settings.ShortRevisions = old.self, old.Group.ShortRevisions
 		if p.Reserve {
-			group, settings.Succession, err = old.Group.successor(hashKey[:])
+			settings.Succession, err = old.numberReserve(replicas[0].Client)
+			group = reserveID(old.Group.Group, settings.Succession, group)
 			w.keepError(err)
+			w.keepError(authority.learnReserves(old))
 			p.inherit(&settings, old.Group)
 		}
 	}
@@ -189,7 +191,7 @@ func (w *writer) copyAuthority(from, to string) *Authority {
 	}
 	files := os.DirFS(filepath.Join(from, "authority"))
 	w.keepError(fs.WalkDir(files, ".", func(name string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() || name == ManifestFile {
+		if err != nil || entry.IsDir() || name == ManifestFile || name == reservesFile {
 			return err
 		}
 		content, err := fs.ReadFile(files, name)
