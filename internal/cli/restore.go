@@ -170,6 +170,9 @@ func (r *run) takes(summary *pb.Summary, allowed consent) error {
 			`Save them with "keelhaul backup", and then add --replace`, state.Keys, state.Leases)
 	case state.ProducerBytes > 0 && !allowed.replace:
 		return errors.New("the group has producers, which would be forgotten; add --replace if you mean that")
+	case state.Reserve && stranger == nil && r.isOutranked(summary):
+		return errors.New("the backup is of a later reserve than this one, so its gateways would not come here\n" +
+			`Nothing was changed. Make a reserve of that site with "keelhaul init --reserve-for"`)
 	case r.earlier && (!allowed.replace || stranger != nil):
 		return fmt.Errorf("the group runs an earlier release, which would delete what a client writes just now\n"+
 			"Nothing was changed. Upgrade it first. If no client writes to it, give --replace and --from-group %s", sourceOf(summary))
@@ -179,9 +182,12 @@ func (r *run) takes(summary *pb.Summary, allowed consent) error {
 	return nil
 }
 
-// admit is takes, and then a person's yes if that is needed.
+// admit is takes, a look at the disks, and then a person's yes if that is needed.
 func (r *run) admit(summary *pb.Summary, allowed consent) error {
-	if err := r.takes(summary, allowed); err != nil || !r.config.ForReserve || allowed.drill || allowed.takeOver {
+	if err := r.takes(summary, allowed); err != nil {
+		return err
+	}
+	if err := r.requireRoom(r.site, summary); err != nil || !r.config.ForReserve || allowed.drill || allowed.takeOver {
 		return err
 	}
 	return r.confirmTakeover()

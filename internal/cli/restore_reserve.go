@@ -3,10 +3,12 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/base/ask"
+	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/kv/backup"
 )
 
@@ -30,6 +32,13 @@ func (c consent) suitsReserve(state *pb.StatusResponse, summary *pb.Summary, own
 			`Nothing was changed. Check --endpoints. If you mean it, run "keelhaul restore" with --take-over; to practise, with --drill`)
 	}
 	return nil
+}
+
+// isOutranked reports whether a copy is of a site that comes after the reserve which it is for.
+func (r *run) isOutranked(summary *pb.Summary) bool {
+	return slices.ContainsFunc(r.site, func(s sighting) bool {
+		return s.SiteId != 0 && summary.Succession > uint32(config.SuccessionIn(s.SiteId))
+	})
 }
 
 // canAsk reports whether a person would see a question, and could answer it.

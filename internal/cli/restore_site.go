@@ -24,8 +24,8 @@ import (
 
 const (
 	// strangersWait is for an endpoint that may be of any site, and membersWait for one that a site has called its own.
-	strangersWait, membersWait = 10 * time.Second, 300 * time.Millisecond
-	askAgainAfter              = 100 * time.Millisecond
+	strangersWait, membersWait    = 10 * time.Second, 300 * time.Millisecond
+	askAgainAfter, askBesideAfter = 100 * time.Millisecond, 2 * time.Second
 )
 
 // A sighting is what an endpoint has said of its site, or why it has not.
@@ -53,6 +53,7 @@ func (r *run) requireOneSite() error {
 	answers := slices.DeleteFunc(slices.Clone(seen), func(s sighting) bool {
 		return s.MembersResponse == nil || r.group != "" && s.GroupId != r.Group()
 	})
+	r.site = answers
 	for i, one := range answers {
 		for _, other := range answers[:i] {
 			if one.GroupId != other.GroupId {
@@ -119,44 +120,69 @@ func (r *run) sightEndpoints() []sighting {
 	}
 	var mutex sync.Mutex
 	var asking sync.WaitGroup
-	for i, endpoint := range r.config.Endpoints {
-		asking.Go(func() {
-			for ctx.Err() == nil {
-				var answer *pb.MembersResponse
-				err := r.callAlone(endpoint, func(replica pb.KeelhaulClient) (err error) {
-					answer, err = replica.Members(ctx, new(pb.MembersRequest))
-					return err
-				})
-				mutex.Lock()
-				if seen[i].MembersResponse = answer; err != nil && ctx.Err() == nil {
-					seen[i].silence = errors.New(status.Convert(err).Message())
-				} else if err == nil && len(r.strangers(seen)) == 0 {
-					time.AfterFunc(membersWait, cancel)
-				}
-				if mutex.Unlock(); err == nil {
-					return
-				}
-				time.Sleep(askAgainAfter)
-			}
+	// try reports whether the endpoint has answered, to it or to another try.
+	try := func(i int) bool {
+		var answer *pb.MembersResponse
+		err := r.callAlone(r.config.Endpoints[i], func(replica pb.KeelhaulClient) (err error) {
+			answer, err = replica.Members(ctx, new(pb.MembersRequest))
+			return err
 		})
+		mutex.Lock()
+		defer mutex.Unlock()
+		if err != nil && ctx.Err() == nil {
+			seen[i].silence = errors.New(status.Convert(err).Message())
+		} else if err == nil {
+			if seen[i].MembersResponse = answer; len(r.strangers(seen)) == 0 {
+				time.AfterFunc(membersWait, cancel)
+			}
+		}
+		return seen[i].MembersResponse != nil
+	}
+	for i := range seen {
+		asking.Go(func() { insist(ctx, func() bool { return try(i) }) })
 	}
 	asking.Wait()
-	return seen
+	mutex.Lock()
+	defer mutex.Unlock()
+	return slices.Clone(seen)
+}
+
+// insist returns once a try has succeeded. It begins the next beside one that hangs, since a name may have another address.
+func insist(ctx context.Context, try func() bool) {
+	for ended := make(chan bool); ; time.Sleep(askAgainAfter) {
+		go func() {
+			select {
+			case ended <- try():
+			case <-ctx.Done():
+			}
+		}()
+		select {
+		case succeeded := <-ended:
+			if succeeded {
+				return
+			}
+		case <-time.After(askBesideAfter):
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 // callAlone makes calls at one endpoint, on a connection of their own.
 func (r *run) callAlone(endpoint string, call func(pb.KeelhaulClient) error) error {
 	security := insecure.NewCredentials()
-	if r.config.TLS != nil || strings.HasPrefix(endpoint, "https://") {
+	if r.config.TLS != nil || isHTTPS(endpoint) {
 		security = credentials.NewTLS(r.config.TLS)
 	}
-	conn, err := grpc.NewClient("passthrough:///"+addressOf(endpoint), grpc.WithTransportCredentials(security), grpc.WithNoProxy())
+	conn, err := grpc.NewClient("passthrough:///"+addressOf(endpoint), grpc.WithTransportCredentials(security), grpc.WithContextDialer(r.names.Dial))
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
 	return call(pb.NewKeelhaulClient(conn))
 }
+
+func isHTTPS(endpoint string) bool { return strings.HasPrefix(endpoint, "https://") }
 
 func addressOf(endpoint string) string {
 	return strings.TrimSuffix(strings.TrimPrefix(strings.TrimPrefix(endpoint, "https://"), "http://"), "/")

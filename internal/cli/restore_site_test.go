@@ -6,6 +6,7 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/server/room"
 )
 
 func TestAnEndpointWithoutASitesIdIsJudgedByItsMembers(t *testing.T) {
@@ -17,6 +18,24 @@ func TestAnEndpointWithoutASitesIdIsJudgedByItsMembers(t *testing.T) {
 		answer := &pb.MembersResponse{GroupId: configs[0].GroupID(), Members: []*pb.Member{{Name: "r1", ClientUrl: url}}}
 		if got := (sighting{MembersResponse: answer}).isOf(configs[0]); got != want {
 			t.Errorf("with r1 at %s: %v", url, got)
+		}
+	}
+}
+
+func TestARestoreNeedsRoomOnAMajorityAndCountsADiskOnce(t *testing.T) {
+	members := []*pb.Member{{Name: "r1"}, {Name: "r2"}, {Name: "r3"}, {Name: "r4", Standby: true}}
+	for _, c := range []struct {
+		reports       map[string]room.Report
+		enough, short bool
+	}{
+		{map[string]room.Report{"r1": {Disk: "a", FreeBytes: 10}, "r2": {Disk: "b", FreeBytes: 10}}, true, false},
+		{map[string]room.Report{"r1": {Disk: "a", FreeBytes: 19}, "r2": {Disk: "a", FreeBytes: 19}}, false, true},
+		{map[string]room.Report{"r1": {Disk: "a", FreeBytes: 20}, "r2": {Disk: "a", FreeBytes: 20}, "r3": {Disk: "b"}}, true, true},
+		{map[string]room.Report{"r1": {Disk: "a", FreeBytes: 10}, "r2": {Disk: "b"}, "r4": {Disk: "c", FreeBytes: 10}}, false, true},
+		{nil, false, false},
+	} {
+		if enough, short := judgeRoom(members, c.reports, 10); enough != c.enough || (short != nil) != c.short {
+			t.Error(c.reports, enough, short)
 		}
 	}
 }

@@ -8,12 +8,11 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/keelhaul/keelhaul/internal/base/knownbug"
+	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 )
 
-// What a restore has staged is dropped only by a reset, and that must be written.
-func TestKnownBugARestoreThatFillsTheDisksLeavesTheGroupDown(t *testing.T) {
+func TestARestoreThatWouldFillTheDisksIsRefused(t *testing.T) {
 	if exec.Command("unshare", "--map-root-user", "--mount", "mount", "-t", "tmpfs", "none", t.TempDir()).Run() != nil {
 		t.Skip("mounting a tmpfs takes user namespaces")
 	}
@@ -33,10 +32,8 @@ func TestKnownBugARestoreThatFillsTheDisksLeavesTheGroupDown(t *testing.T) {
 	small := start(t, cluster.Options{Replicas: 1, Command: func(_ int, r cluster.Replica, serve []string) []string {
 		return append([]string{"unshare", "--map-root-user", "--mount", "sh", "-c", onASmallDisk, r.DataDir}, serve...)
 	}})
-	small.refuses("", "restore", file, "--timeout", "5s")
-	var wrong error
-	if output, err := small.command("put", "k", "v", "--timeout", "30s").CombinedOutput(); err != nil {
-		wrong = fmt.Errorf("30 s after the restore failed: %s", output)
-	}
-	knownbug.MayShow(t, wrong) // On a busy machine the restore may give up before the disk is full.
+	small.run("put", "k", "old", "--timeout", "2m")
+	small.refuses("r1 has", "restore", file, "--replace", "--from-group", must(config.LoadGroup(source.Dir())).GroupName())
+	small.stock(small.Endpoints()...).reads("old")
+	small.run("put", "k", "v", "--timeout", "30s")
 }

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -67,4 +68,25 @@ func TestAReserveAuditsFromItsFirstWrite(t *testing.T) {
 	if !regexp.MustCompile(`(?s)enable.*restored a backup.*"first"`).Match(output) {
 		t.Errorf("%s", output)
 	}
+}
+
+func TestOfTwoReservesThatTakeOverTheLaterOutranksTheOther(t *testing.T) {
+	north, south, file := sites(t, cluster.Options{Replicas: 1})
+	west := start(t, south.options)
+	west.run("restore", file, "--take-over")
+	west.run("put", "k", "west", "--timeout", "2m")
+	later := filepath.Join(t.TempDir(), "west.backup")
+	west.run("backup", later)
+	south.refuses("a later reserve", "restore", later, "--take-over")
+
+	south.run("restore", file, "--take-over")
+	south.powerOff()()
+	// A client fails the test if its stamps fall.
+	first, second := south.stock(south.Endpoints()...), west.stock(west.Endpoints()...)
+	first.reads("kept")
+	second.epoch, second.index = first.epoch+1, first.index+1
+	second.reads("west")
+	north.refuses("nothing was retired", "retire", "--dir", west.Dir(), "--for", south.Dir())
+	north.run("retire", "--dir", south.Dir(), "--for", west.Dir())
+	south.awaitAll("retired")
 }

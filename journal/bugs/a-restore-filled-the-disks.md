@@ -1,0 +1,25 @@
+# A restore that did not fit the disks left the group down
+
+2027-01-10
+
+**How it showed.** A tester of the operator's tools restored 191 MiB, which was within the quota, onto disks of 150 MiB. The restore failed, and the group served nothing until its disks were enlarged.
+
+**Cause.** Only the quota was checked. The staged keys are dropped only by a new epoch, and a full disk cannot take one.
+
+**Fix.** Each replica tells a client with all rights how much its disk has free, and which disk that is. Before anything changes, `restore` and `import` ask all members.
+If one is short, and no majority is known to have room, they refuse. Replicas that share a disk, as those of `keelhaul up` do, need the sum.
+
+A replica needs three times the data, and 32 MiB. We measured the growth of one replica's directory, every 50 ms, during a restore into an empty group:
+
+| data | values | growth |
+| --- | --- | --- |
+| 64 MiB | 224 B | 145 MiB |
+| 536 MiB | 224 B | 1,178 MiB |
+| 145 MiB | 30 B | 276 MiB |
+
+A minority that is short only gets a warning. Otherwise one full disk would bar the recovery of a region.
+
+**Test.** `TestARestoreThatWouldFillTheDisksIsRefused`, `TestARestoreNeedsRoomOnAMajorityAndCountsADiskOnce`.
+
+**Cost.** A restore that would just have fitted is refused. So is one of a recent backup into its own group, which needs far less, since unchanged keys are not staged.
+A gateway or an earlier program cannot say how much room there is, and the command then warns and goes on. Another program can still fill a disk during the restore.
