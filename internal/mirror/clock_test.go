@@ -11,7 +11,6 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
@@ -201,17 +200,19 @@ func TestACutThatArrivesLateIsNotTakenForFresh(t *testing.T) {
 	})
 }
 
-func TestKnownBugTheLastCutOfAnIdleGroupStandsForWritesThatItLacks(t *testing.T) {
+func TestTheLastCutOfAnIdleGroupStandsForNoWriteThatItLacks(t *testing.T) {
 	story(t, 1, func(t *testing.T, s *site) {
 		s.writes = 0
-		s.run(3 * time.Second)
-		s.put("k", "unseen")
-		time.Sleep(5 * time.Second)
-		var wrong error
-		if moment, err := Find(s.Dir, time.Now()); err == nil && moment.Index < s.machine.Index() {
-			wrong = fmt.Errorf("the cut of %s lacks a write of 5 s before the time that was asked for", Time(moment.Time))
+		s.start()
+		time.Sleep(2 * time.Second)
+		for range 50 { // While it runs, it has the present.
+			time.Sleep(300 * time.Millisecond)
+			must(s.read(time.Now()))
 		}
-		knownbug.Shows(t, wrong)
+		s.stop()
+		s.put("k", "unseen")
+		time.Sleep(slack + time.Millisecond)
+		s.refuses(time.Now(), "no cut of")
 	})
 }
 

@@ -15,6 +15,7 @@
 //	clock.go      the time that labels a cut, and the time that ages it
 //	health.go     its figures, and when it says that it is held up
 //	writer.go     appending
+//	volume.go     the changes to the directory
 //	upkeep.go     finding damage, and dropping old files
 //	hold.go       keeping those that a restore is reading
 //	stretch.go    the cuts that are read from one base

@@ -17,8 +17,8 @@ import (
 const (
 	// slack is for how long a cut stands for the group after it was asked for. A mirror that is further behind says so.
 	slack = 2 * time.Second
-	// idleSlack takes its place where the mirror may have stored nothing since nothing changed.
-	idleSlack = idleEvery + 5*time.Second
+	// idleSlack takes its place where the next cut shows that nothing changed. Earlier programs then stored one in 10 s.
+	idleSlack = 15 * time.Second
 )
 
 // Find returns the cut of a time, and needs no key. Without a time it returns the last of all, unless a loss may lie in
@@ -155,20 +155,16 @@ func (p place) covers(at time.Time) bool {
 	if p.cut == nil || p.cut.Time.Equal(at) || p.damage != nil || p.cut.last.AheadMillis != 0 {
 		return p.cut != nil && p.cut.Time.Equal(at)
 	}
-	if p.cut.last.RanMillis == 0 || p.idle() {
+	if p.next != nil && (p.cut.last.RanMillis == 0 || p.idleUntil(at)) {
 		return at.Sub(p.cut.Asked) <= idleSlack
 	}
 	return at.Sub(p.cut.Asked) <= slack
 }
 
-// idle reports whether the next cut shows that nothing changed, and that the clock did not jump far.
-// Without one it is enough that the cut itself changed nothing, since only then does a mirror leave the next ones out.
-func (p place) idle() bool {
-	if p.next == nil {
-		return p.cut.last.idle()
-	}
+// idleUntil reports whether the next cut shows that nothing had changed shortly before a time, by a clock that did not jump.
+func (p place) idleUntil(at time.Time) bool {
 	pause := p.next.time().Sub(p.cut.Time)
-	return stampOf(p.next.To) == stampOf(p.cut.last.To) && pause >= 0 && pause <= idleSlack
+	return stampOf(p.next.To) == stampOf(p.cut.last.To) && pause >= 0 && pause <= idleSlack && p.next.AheadMillis == 0 && at.Sub(p.next.asked()) <= slack
 }
 
 // locate returns the one place in which a time lies. That has a cut.

@@ -20,7 +20,8 @@ import (
 
 const (
 	// cutEvery is the time between two cuts. Of those that change nothing, the first and the last are stored, and one in idleEvery.
-	cutEvery, idleEvery = 500 * time.Millisecond, 10 * time.Second
+	// That is within slack, since nothing shows that a mirror went on after its last cut.
+	cutEvery, idleEvery = 500 * time.Millisecond, 1250 * time.Millisecond
 	// While cuts can be restored, a base rests for so many times as long as each of its parts has taken, or until the next cut.
 	baseRest = 2
 	// A base is due when the files since the last are so many times its size, and at least leastCutBytes.
@@ -50,6 +51,8 @@ type Options struct {
 
 	// wall stands in for time.Now, where that labels a cut.
 	wall func() time.Time
+	// disk stands in for the system's.
+	disk volume
 }
 
 // follower is the mirror. Only its clock, figures, tip, spoiled and trouble are shared with other goroutines.
@@ -104,7 +107,7 @@ func Follow(ctx context.Context, options Options, figures *Figures) error {
 		return err
 	}
 	defer lock.Close()
-	f := &follower{Options: options, Figures: figures, writer: writer{dir: options.Dir}, next: opensBase, rooms: rooms{fits: kvapi.MostRoom}}
+	f := &follower{Options: options, Figures: figures, writer: writer{volume: cmp.Or[volume](options.disk, system{}), dir: options.Dir}, next: opensBase, rooms: rooms{fits: kvapi.MostRoom}}
 	if f.clock = (clock{wall: options.wall, started: time.Now()}); options.wall == nil {
 		f.clock.wall = time.Now
 	}

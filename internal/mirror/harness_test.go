@@ -3,6 +3,7 @@ package mirror
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -21,6 +22,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/kv/backup"
 	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
@@ -41,8 +43,15 @@ type site struct {
 	tamper func(*pb.MirrorRequest)
 	// states has what the group held at each cut that it gave out, by the mirror's time and the index.
 	states map[[2]int64][]string
+	// changes has the true time of each write.
+	changes []change
 	// skew is how far the mirror's clock is ahead.
 	skew atomic.Int64
+}
+
+type change struct {
+	stamp
+	at time.Time
 }
 
 func newSite(t *testing.T, seed uint64) *site {
@@ -65,7 +74,7 @@ func (s *site) start() {
 	var running sync.WaitGroup
 	s.figures, s.stop = new(Figures), func() { cancel(); running.Wait() }
 	running.Go(func() {
-		if err := Follow(ctx, s.Options, s.figures); err != nil {
+		if err := Follow(ctx, s.Options, s.figures); err != nil && !errors.Is(err, disk.ErrPowerCut) {
 			s.t.Error(err)
 		}
 	})
@@ -112,7 +121,10 @@ func (s *site) do(request *pb.Request) *pb.Response {
 		answer = s.machine.ReadBatch(batch)[0]
 	} else {
 		batch = kvapi.AppendRequest(nil, kvapi.WithLabel(wrapped, &pb.AuditLabel{Millis: time.Now().UnixMilli(), Name: []byte("tester")}))
-		answer = s.machine.Apply([]kv.Batch{{Data: batch}}, 0).Responses[0][0]
+		before := s.machine.Index()
+		if answer = s.machine.Apply([]kv.Batch{{Data: batch}}, 0).Responses[0][0]; s.machine.Index() != before {
+			s.changes = append(s.changes, change{stamp{s.machine.Epoch(), s.machine.Index()}, time.Now()})
+		}
 	}
 	return must(pb.UnwrapResponse(answer, wrapped))
 }

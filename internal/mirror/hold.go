@@ -21,12 +21,12 @@ func (m *Moment) Hold() (*os.File, error) {
 }
 
 // drop removes a file, unless a reader holds it.
-func drop(f file) error {
+func drop(from volume, f file) error {
 	if opened, err := os.Open(f.path); err == nil {
 		defer opened.Close()
 		if errors.Is(unix.Flock(int(opened.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK) {
 			return errHeld
 		}
 	}
-	return os.Remove(f.path)
+	return from.remove(f.path)
 }

@@ -108,7 +108,7 @@ func (f *follower) prune(ctx context.Context) error {
 				continue
 			}
 			for _, old := range one.files[:b.opens] {
-				if err := drop(old); errors.Is(err, errHeld) {
+				if err := drop(f.volume, old); errors.Is(err, errHeld) {
 					break
 				} else if err != nil && !os.IsNotExist(err) {
 					return err

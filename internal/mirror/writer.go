@@ -15,12 +15,13 @@ const fileAge, fileBytes = time.Minute, 64 << 20
 
 // writer appends frames to a directory.
 type writer struct {
+	volume      volume
 	dir, folder string
 	// number is that of the last file, and last its last frame.
 	number uint64
 	last   *frame
 
-	open  *os.File
+	open  growing
 	began time.Time
 	size  int
 }
@@ -78,21 +79,21 @@ func (w *writer) write(data []byte) error {
 // create gives a file its name only when it has its first frame.
 func (w *writer) create(began time.Time, k kind, first []byte) (err error) {
 	w.close()
-	if err := os.MkdirAll(w.folder, 0o700); err != nil {
+	if err := w.volume.mkdir(w.folder); err != nil {
 		return err
 	}
 	unnamed := filepath.Join(w.dir, ".new")
-	if w.open, err = os.OpenFile(unnamed, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600); err != nil {
+	if w.open, err = w.volume.create(unnamed); err != nil {
 		return err
 	}
 	if err := w.write(append([]byte(title), first...)); err != nil {
 		return err
 	}
-	if err := os.Rename(unnamed, filepath.Join(w.folder, nameFile(w.number+1, began, k))); err != nil {
+	if err := w.volume.rename(unnamed, filepath.Join(w.folder, nameFile(w.number+1, began, k))); err != nil {
 		return err
 	}
 	w.number, w.began = w.number+1, began
-	return errors.Join(syncDirectory(w.folder), syncDirectory(w.dir))
+	return errors.Join(w.volume.syncNames(w.folder), w.volume.syncNames(w.dir))
 }
 
 func (w *writer) close() {
@@ -100,13 +101,4 @@ func (w *writer) close() {
 		w.open.Close() // All that was written has been synced.
 	}
 	w.open, w.size = nil, 0
-}
-
-func syncDirectory(path string) error {
-	opened, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer opened.Close()
-	return opened.Sync()
 }
