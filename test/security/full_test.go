@@ -40,6 +40,7 @@ func TestAFullReplicaKeepsItsClientsAndItsWorker(t *testing.T) {
 				}
 				return says(err, "GoAwayFrame")
 			})
+			seated = seated[:len(seated)-1] // The last may be a guest.
 			eventually(t, func(ctx context.Context) error {
 				newcomer := must(client.New(late))
 				t.Cleanup(func() { newcomer.Close() })

@@ -68,6 +68,7 @@ type Controller struct {
 	entered    uint64
 	principals map[string]*principal
 	giants     giants
+	guests     guestbook
 	// heaviest is the principal that holds most passing bytes.
 	heaviest *principal
 	shut     bool

@@ -16,7 +16,7 @@ import (
 // ErrFull is the refusal of a newcomer.
 var ErrFull = errors.New("it is full of clients, but another endpoint may have room")
 
-// seated is how much of a pool newcomers may fill. The rest is for operators, for
+// seated is how much of a pool newcomers may fill. The rest is for guests and operators, for
 // strangers' handshakes, and for the calls that the latest to be seated have yet to open.
 func (l *Limits) seated(p pool) int64 {
 	if p == connections {
@@ -25,7 +25,7 @@ func (l *Limits) seated(p pool) int64 {
 	return l.Standing - l.Standing/16
 }
 
-// Operators may pass that by 1/operatorsShare of a pool. Strangers are spared while they hold 1/strangersShare.
+// Operators may pass that, and the guests, by 1/operatorsShare of a pool. Strangers are spared while they hold 1/strangersShare.
 const operatorsShare, strangersShare = 128, 64
 
 // modest is what any principal may hold more than another.
@@ -64,6 +64,16 @@ func (ctl *Controller) Arrive(conn io.Closer, from net.Addr, cost int) *Caller {
 // Seat admits a caller that has arrived, and has been identified if it must be. Or it returns [ErrFull], and the caller is
 // a stranger again until it is closed. In plain text, only a caller on this machine counts as an operator.
 func (c *Caller) Seat(from net.Addr, onThisMachine bool) error {
+	_, err := c.seat(from, onThisMachine, false)
+	return err
+}
+
+// SeatOrHost is Seat, but may take the caller as a guest, whom the port must send away after a [Visit] unless it [Caller.MayStay].
+func (c *Caller) SeatOrHost(from net.Addr, onThisMachine bool) (isGuest bool, _ error) {
+	return c.seat(from, onThisMachine, true)
+}
+
+func (c *Caller) seat(from net.Addr, onThisMachine, hosts bool) (isGuest bool, _ error) {
 	ctl := c.controller
 	ctl.mutex.Lock()
 	c.joinHost(from)
@@ -73,14 +83,17 @@ func (c *Caller) Seat(from net.Addr, onThisMachine bool) error {
 	for p := range passing {
 		room := ctl.config.Limits.seated(p)
 		if operator {
-			room += ctl.config.Limits.of(p) / operatorsShare
+			room += ctl.config.Limits.of(p)/guestsShare + ctl.config.Limits.of(p)/operatorsShare
 		}
 		if ctl.taken(p) <= room {
 			continue
 		} else if !ctl.anyMakesWay(p, own.held[p]) {
+			defer ctl.mutex.Unlock()
+			if hosts && ctl.hasRoomForGuest() && ctl.guests.sign(c) {
+				return true, nil
+			}
 			c.join(strangers)
-			ctl.mutex.Unlock()
-			return ErrFull
+			return false, ErrFull
 		}
 		short = append(short, p)
 	}
@@ -91,7 +104,7 @@ func (c *Caller) Seat(from net.Addr, onThisMachine bool) error {
 			return its.name != strangers && (its.held[p] > own.held[p]+modest[p] || p == standing && ctl.outsized(other))
 		})
 	}
-	return nil
+	return false, nil
 }
 
 // SeatAnyway is for the process's own probes, which are few and brief, and must not take a full port for a damaged one.

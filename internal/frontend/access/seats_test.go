@@ -35,13 +35,19 @@ func (h *hall) arrive(host int) *visitor {
 	return v
 }
 
-// seat returns nil if the client is refused.
-func (h *hall) seat(name string, all bool) *visitor {
+func (h *hall) identified(name string, all bool) *visitor {
 	id := rights.Identity{Generation: 1, Read: []string{"a"}, All: all}
 	certificate := &x509.Certificate{URIs: []*url.URL{id.URI()}, NotAfter: time.Now().AddDate(1, 0, 0)}
 	certificate.Subject.CommonName = name
 	v := h.arrive(len(h.seated))
-	if v.Identify(rights.OwnCredential(certificate)); v.Seat(new(net.TCPAddr), false) != nil {
+	v.Identify(rights.OwnCredential(certificate))
+	return v
+}
+
+// seat returns nil if the client is refused.
+func (h *hall) seat(name string, all bool) *visitor {
+	v := h.identified(name, all)
+	if v.Seat(new(net.TCPAddr), false) != nil {
 		v.Close()
 		return nil
 	}

@@ -33,7 +33,7 @@ func (i *issuer) pair(name string, edit func(*x509.Certificate)) tls.Certificate
 }
 
 func (i *issuer) client(name string, all bool) *tls.Config {
-	id := rights.Identity{Generation: 1, Read: []string{"a"}, All: all}
+	id := rights.Identity{Generation: 1, Read: []string{"a"}, Write: []string{"a"}, All: all}
 	own := i.pair(name, func(c *x509.Certificate) { c.URIs = []*url.URL{id.URI()} })
 	return &tls.Config{RootCAs: i.pool, Certificates: []tls.Certificate{own}, ServerName: "127.0.0.1", NextProtos: []string{"h2"}}
 }

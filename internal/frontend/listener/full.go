@@ -24,11 +24,18 @@ func (l *Listener) seat(s *socket, conn net.Conn, isGRPC bool) error {
 		s.address.Caller.SeatAnyway(from)
 		return nil
 	}
-	err := s.address.Caller.Seat(from, onThisMachine(s.Conn))
+	var err error
+	if isGRPC { // whose back-off grows to two minutes
+		s.guest, err = s.address.Caller.SeatOrHost(from, onThisMachine(s.Conn))
+	} else {
+		err = s.address.Caller.Seat(from, onThisMachine(s.Conn))
+	}
+	if s.guest || err != nil {
+		s.address.Caller.NoteNeglected()
+	}
 	if err == nil {
 		return nil
 	}
-	s.address.Caller.NoteNeglected()
 	// None of these writes matters enough to check: the connection is closed either way.
 	_ = s.SetDeadline(time.Now().Add(lingering))
 	if isGRPC {
@@ -44,13 +51,35 @@ func (l *Listener) seat(s *socket, conn net.Conn, isGRPC bool) error {
 	return err
 }
 
+// host sends a guest away when its visit is over, unless a seat has come free. Its calls get a moment to finish.
+func (l *Listener) host(s *socket, goAway func()) {
+	lasts := func(d time.Duration) bool {
+		select {
+		case <-s.open.Done():
+			return false
+		case <-time.After(d):
+			return true
+		}
+	}
+	if !lasts(access.Visit) || s.address.Caller.MayStay() {
+		return
+	}
+	if l.config.Full != nil {
+		l.config.Full()
+	}
+	if goAway(); lasts(lingering) {
+		s.Close()
+	}
+}
+
 // userCanceled is the alert for a handshake that ends through no fault of the protocol. TLS has none for a full server.
 const userCanceled = "\x15\x03\x03\x00\x02\x02\x5a"
 
 // refuseEarly spares the handshake of a newcomer that would be refused after it, to judge by its address.
 func (l *Listener) refuseEarly(s *socket) error {
 	source := access.SourceOf(s.RemoteAddr())
-	if !l.controller.Full() || onThisMachine(s.Conn) || l.turns.reputeOf(source) == untried || l.doorman.mayBeOperator(source) {
+	if !l.controller.Full() || onThisMachine(s.Conn) || l.turns.reputeOf(source) == untried ||
+		l.doorman.mayBeOperator(source) || l.doorman.mayBeGuest(l.controller.Guests()) {
 		return nil
 	}
 	_ = s.SetDeadline(time.Now().Add(lingering))
@@ -66,6 +95,8 @@ type doorman struct {
 	mutex     sync.Mutex
 	operators map[netip.Prefix]struct{}
 	sampled   time.Time
+	// booked is when the handshakes that were granted to guests will have been made up for.
+	booked time.Time
 }
 
 // An operator may share an address with other clients, so one newcomer in each sampleInterval is heard anyway.
@@ -89,6 +120,21 @@ func (d *doorman) mayBeOperator(source netip.Prefix) bool {
 		return false
 	}
 	d.sampled = time.Now()
+	return true
+}
+
+// mayBeGuest lets as many shake hands during a visit as there is room for.
+func (d *doorman) mayBeGuest(room int64) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	ahead := time.Until(d.booked)
+	if ahead < 0 || ahead > access.Visit {
+		ahead = 0
+	}
+	if ahead += access.Visit / time.Duration(room); ahead > access.Visit {
+		return false
+	}
+	d.booked = time.Now().Add(ahead)
 	return true
 }
 

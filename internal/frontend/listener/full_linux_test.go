@@ -1,6 +1,7 @@
 package listener
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -12,7 +13,12 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/net/http2"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
 
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/rpc"
@@ -61,6 +67,13 @@ func TestAFullPortSaysSoAndKeepsItsClients(t *testing.T) {
 			t.Fatal(i, err)
 		}
 	}
+	guest := tls.Client(dialFrom(t, 3, address), authority.client("late", false))
+	if err := greeting(guest); err != nil {
+		t.Fatal("a guest: ", err)
+	}
+	for guest.Close(); config.Access.Held().Connections > seats; {
+		time.Sleep(time.Millisecond)
+	}
 	if err := connect(3, "late", false); err == nil || !strings.Contains(err.Error(), "full of clients") {
 		t.Fatal("a newcomer from a new address: ", err)
 	}
@@ -72,6 +85,50 @@ func TestAFullPortSaysSoAndKeepsItsClients(t *testing.T) {
 	time.Sleep(sampleInterval)
 	if err := connect(2, "operator", true); err != nil || evicted.Load() > 0 || refused.Load() < 2 {
 		t.Error("an operator at the fleet's address: ", err, evicted.Load(), refused.Load())
+	}
+}
+
+// The newcomers share the fleet's address, so each could be refused before its handshake.
+func TestHoldersRenewAtAFullPortAndAreThenSentOn(t *testing.T) {
+	const seats, guests = 496, 3
+	authority := newIssuer()
+	config := authority.port(t, access.Config{Limits: access.Limits{Connections: 512}, Evicted: func(name string, _ int) { t.Error(name, "was evicted") }})
+	_, address := start(t, config)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	connect := func(name string) pb.LeaseClient {
+		dialer := grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) {
+			return (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}).Dial("tcp", address)
+		})
+		conn := must(grpc.NewClient("passthrough:///"+address, dialer, grpc.WithTransportCredentials(credentials.NewTLS(authority.client(name, false)))))
+		t.Cleanup(func() { conn.Close() })
+		return pb.NewLeaseClient(conn)
+	}
+	var leases []int64
+	for i := range guests {
+		leases = append(leases, must(connect(fmt.Sprint("late-", i)).LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: 60}, grpc.WaitForReady(true))).ID)
+	}
+	for i := range seats - guests {
+		if err := greeting(tls.Client(dialFrom(t, 2, address), authority.client(fmt.Sprint("rtu-", i), false))); err != nil {
+			t.Fatal(i, err)
+		}
+	}
+	var streams []pb.Lease_LeaseKeepAliveClient
+	for i, id := range leases {
+		stream, err := connect(fmt.Sprint("late-", i)).LeaseKeepAlive(ctx)
+		if err != nil {
+			t.Fatal(i, err)
+		}
+		stream.Send(&pb.LeaseKeepAliveRequest{ID: id})
+		if renewed, err := stream.Recv(); err != nil || renewed.TTL != 60 {
+			t.Fatal(renewed, err)
+		}
+		streams = append(streams, stream)
+	}
+	for _, stream := range streams {
+		if _, err := stream.Recv(); status.Code(err) != codes.Unavailable {
+			t.Error("a guest's stream ended with", err)
+		}
 	}
 }
 

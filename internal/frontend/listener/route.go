@@ -29,7 +29,9 @@ func (l *Listener) route(s *socket, toHTTP *handoff) {
 	default:
 		s.polled = true
 		s.address.Caller.Occupy(polledBytes - routineBytes)
-		l.grpc.Adopt(s.Conn, conn, &s.address)
+		if goAway := l.grpc.Adopt(s.Conn, conn, &s.address); s.guest {
+			l.host(s, goAway)
+		}
 	}
 }
 

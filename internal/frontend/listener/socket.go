@@ -34,6 +34,8 @@ type socket struct {
 	open context.Context
 	// polled is set once package rpc has the connection, and does the pacing and counting.
 	polled bool
+	// guest is set if it has no seat, and stays only for a visit.
+	guest bool
 	// buffered is as much of TLS's buffer for records as has been charged, or 0 in plain text. That never shrinks.
 	buffered int
 	// reading is set while Read runs, and queued while a handshake waits for a turn.
