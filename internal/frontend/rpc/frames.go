@@ -104,6 +104,8 @@ func (c *conn) onFrame(frame http2.Frame) {
 	case *http2.RSTStreamFrame:
 		if call := c.open(f.StreamID); call != nil {
 			call.close()
+		} else if f.ErrCode == http2.ErrCodeCancel {
+			c.receipts.cancel(f.StreamID)
 		}
 	case *http2.WindowUpdateFrame:
 		c.onWindowUpdate(f.StreamID, int64(f.Increment))

@@ -44,6 +44,7 @@ type routine struct {
 
 	returned bool
 	err      error
+	received func() // see receipt.go
 }
 
 // Delegate passes the call to a goroutine of its method's generated handler, and returns the new Handler.
@@ -139,7 +140,7 @@ func (r *routine) Step() {
 		r.drained.Wake()
 	}
 	if r.backlog = c.queued; r.returned {
-		c.Finish(r.err)
+		c.finishForReceipt(r.err, r.received)
 	}
 }
 
