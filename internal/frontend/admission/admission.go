@@ -4,8 +4,8 @@
 // their least, as CoDel does: a queue that empties now and then is no overload. While one stands, only so many calls may wait as keep it at a target.
 //
 // A queue is cheaper than retries, so the target is long, and a refusal invites a retry. But hasty clients copy a call that has
-// waited 300 ms, and a group that serves copies can stay behind for ever. So once refusals have lasted they are final, which is
-// an overload. The more is then refused, the shorter is the target. A load that nearly fits has a long one again, and gets in.
+// waited 300 ms, and a group that serves copies can stay behind for ever. So refusals are final once they have lasted, or are many
+// and no stall explains them. That is an overload. The more is then refused, the shorter is the target. A load that nearly fits has a long one again, and gets in.
 //
 // docs/CONVERGENCE.md argues that a load comes back, and journal/clients/refuse-only-for-a-queue.md has the measurements.
 package admission
@@ -34,9 +34,9 @@ type Controller struct {
 	gauge
 	// room is how many calls may wait. Unless it is positive, any number may.
 	room int
-	// pressure follows the share of calls that are refused, and refused counts them since the last review.
-	pressure float64
-	refused  int
+	// pressure follows the share of calls that are refused, and refused counts them since the last review. The stale ones had been given up.
+	pressure       float64
+	refused, stale int
 }
 
 // A Call is all that is known of one before it is decoded.
@@ -80,6 +80,9 @@ const (
 func (c *Controller) Judge(call Call, ahead Load, standing Standing) Verdict {
 	if c.ages.add(call.Age); c.fits(call, ahead, standing) {
 		return Admit
+	}
+	if call.Age > givenUp {
+		c.stale++
 	}
 	if c.refused++; c.Overloaded() && standing == Abreast && c.refused%trickle != 0 {
 		return Refuse

@@ -61,6 +61,18 @@ func TestAnOverloadIsServedPromptlyFromItsBeginning(t *testing.T) {
 	})
 }
 
+// Here the copies of a single second would take more than the whole processor to refuse, and so never end.
+func TestASuddenOverloadIsRefusedBeforeItsCopiesPileUp(t *testing.T) {
+	playAll(t, map[string]scene{
+		"three times the peak": {peers: 8, peak: 9, load: 3, arrival: 0.2, delay: 45, jitter: 5},
+		"twice the peak":       {peers: 8, peak: 9, load: 2, arrival: 0.3, delay: 45, jitter: 5},
+	}, func(t *testing.T, p *play) {
+		if got, possible := p.between(sceneBegins, sceneBegins+10_000), 10*p.possible(); got.prompt < 0.85*possible || p.unwell() > 0 {
+			t.Errorf("%+v, of a possible %.0f; %.0f suffered afterwards", got, possible, p.unwell())
+		}
+	})
+}
+
 func TestAnOverloadIsServedFromAnyFigures(t *testing.T) {
 	scenes := map[string]scene{}
 	for _, n := range []int{math.MaxInt, math.MinInt, -1} {
@@ -237,7 +249,9 @@ func damaged(number func() int) *Controller {
 		}
 		return math.Float64frombits(uint64(number()))
 	}
-	g := gauge{span(), span(), span(), span(), span(), span(), span(), span(), share() * maxCalls, share() * maxCalls, ages{}, number(), number(), number()%2 == 0}
+	g := gauge{span(), span(), span(), span(), span(), 0, span(), span(), span(), share() * maxCalls, share() * maxCalls, ages{}, number(), number(), number()%2 == 0}
 	g.ages[uint(number())%uint(len(g.ages))] = uint32(number())
-	return &Controller{g, number(), share() / 2, number()}
+	c := &Controller{g, number(), share() / 2, number(), 0}
+	c.steady, c.stale = c.stood, c.refused
+	return c
 }

@@ -9,14 +9,16 @@ const (
 	lap = 40 * time.Millisecond
 	// Some queues cannot be timed, such as that of costly reads. So what a wait has grown by counts as one too, beyond hidden.
 	hidden = 500 * time.Millisecond
+	// For so long a queue may be what a stall has left.
+	aftermath = 2 * time.Second
 )
 
 // A gauge has what a controller measures.
 type gauge struct {
 	// lag is the last period's least wait in the sockets, and queued that in all later queues.
 	lag, queued time.Duration
-	// stood and empty are for how long the queue has been either, and silence is the time since an answer.
-	stood, empty, silence time.Duration
+	// stood and empty are for how long the queue has been either, and silence is the time since an answer. steady is the time since a stall.
+	stood, empty, silence, steady time.Duration
 	// wait is what the latest batches took, calm what they took when no queue stood, and unloaded what they take with no load.
 	wait, calm, unloaded time.Duration
 	// rate is how many calls are answered in a second, and usual how many were before the overload.
@@ -50,6 +52,13 @@ func (g *gauge) Queue() time.Duration { return g.lag + g.queued }
 
 func (g *gauge) silent() bool { return g.silence > 4*Period }
 
+// noteStall takes a late review for a stall, and a second period with no answer.
+func (g *gauge) noteStall(elapsed time.Duration) {
+	if g.steady = bound(g.steady, aftermath) + elapsed; elapsed >= 3*Period || g.answered <= 0 && g.silence > 0 {
+		g.steady = 0
+	}
+}
+
 func (g *gauge) measure(elapsed, queued time.Duration, overloaded bool) {
 	g.wait, g.queued = g.Wait(), bound(queued, maxWait)
 	if g.silence = bound(g.silence, maxWait) + elapsed; g.answered > 0 {
@@ -64,7 +73,7 @@ func (g *gauge) measure(elapsed, queued time.Duration, overloaded bool) {
 	switch g.stood, g.calm = bound(g.stood, interval), bound(g.calm, g.wait); {
 	case g.Queue() <= prompt:
 		g.stood, g.calm = 0, g.wait
-	case g.answered > 0 || g.silence > time.Second: // What a short stall leaves may be gone at once.
+	case g.batches != 0 || g.silence > time.Second: // What a short stall leaves may be gone at once.
 		g.stood += elapsed
 	}
 	if g.empty = bound(g.empty, maxWait) + elapsed; g.Queue() > nextToNone || g.answered <= 0 {

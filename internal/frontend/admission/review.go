@@ -12,10 +12,10 @@ const (
 	uncopied = 250 * time.Millisecond
 	// An overload is a pressure of at least final.
 	final, heavy = 0.03, 0.3
-	// Refusals bring it there in onset, or in a third of that if they outnumber the answers.
+	// Refusals bring it there in onset. If they are many that takes no time, or after a stall a part of it.
 	onset = 1500 * time.Millisecond
 	// It then takes at least rise to become heavy, and fall to go.
-	rise, fall = time.Second, 4 * time.Second
+	rise, fall = time.Second, 3600 * time.Millisecond
 	// In an overload, a review moves the room by a part of what it is off. Each period's queue is too unsteady to follow.
 	gain = 0.15
 )
@@ -36,13 +36,14 @@ func (c *Controller) target() time.Duration {
 
 // Review ends a period. Queued is the least that a call has waited in it, in the queues between its admission and its answer.
 func (c *Controller) Review(elapsed, queued time.Duration) {
+	c.noteStall(elapsed)
 	elapsed = min(max(elapsed, Period/2), 2*Period) // a pause of the process is no lasting trouble
 	refused, answered := bound(c.refused, maxCalls), bound(c.answered, maxCalls)
 	// The queue is the whole group's. While this replica refuses calls, its few may have waited behind others'.
 	c.refused, c.lone = 0, c.lone && c.pressure == 0
 	c.measure(elapsed, queued, c.Overloaded())
 	c.reviewPressure(elapsed, refused, answered)
-	c.room = c.nextRoom(bound(c.room, maxCalls), refused > 0)
+	c.room, c.stale = c.nextRoom(bound(c.room, maxCalls), refused > 0), 0
 }
 
 func (c *Controller) reviewPressure(elapsed time.Duration, refused, answered int) {
@@ -50,9 +51,14 @@ func (c *Controller) reviewPressure(elapsed time.Duration, refused, answered int
 		c.pressure = 0
 	}
 	up := final / onset.Seconds()
-	if c.Overloaded() {
+	switch {
+	case c.Overloaded():
 		up = heavy / rise.Seconds()
-	} else if refused > answered && answered > 0 {
+	case c.steady >= aftermath && answered > 0 && refused > max(answered/2, leastRoom): // The queue is the load's own, and every retry would add to it.
+		c.pressure, up = final, 0
+	case c.stale > refused*7/8 && refused > answered: // A long stall has filled the sockets.
+		up *= 4
+	case refused > answered && answered > 0:
 		up *= 3
 	}
 	share := float64(refused) / float64(max(refused+answered, leastRoom))

@@ -17,7 +17,7 @@ func (c Controller) admits(age time.Duration, standing Standing) (ahead int) {
 
 func TestAQueueSoLongThatAllOfItExpiresIsCut(t *testing.T) {
 	c := Controller{gauge: gauge{rate: 16 << 10}}
-	for range 14 {
+	for range 10 {
 		c.Observe(0, 16<<10, 3500*time.Millisecond)
 		c.Review(Period, 3500*time.Millisecond)
 	}
@@ -127,7 +127,7 @@ func TestABurstIsTakenAndAnOverloadRefused(t *testing.T) {
 			t.Errorf("%d of a burst were refused", refused)
 		}
 		q.offer(5, time.Second)
-		if refused, wait := q.offer(20, time.Second); refused == 0 || wait > 500*time.Millisecond {
+		if refused, wait := q.offer(20, time.Second); refused == 0 || wait > 400*time.Millisecond {
 			t.Errorf("after a second of overload %d were refused, and the rest wait %v", refused, wait)
 		}
 		q.offer(20, 2*time.Second)
@@ -157,19 +157,18 @@ func TestRefusalsStayFinalThroughASpurtAndInviteAgainAfterACalm(t *testing.T) {
 	if !q.Overloaded() || q.Room() < before {
 		t.Errorf("after a spurt the room is %d of %d, and the pressure %v", q.Room(), before, q.pressure)
 	}
-	if q.offer(5, 3500*time.Millisecond); verdict() != Retry {
-		t.Error("refusals are final after a calm")
+	if q.offer(5, 3*time.Second); verdict() != Retry {
+		t.Error("refusals are final after three calm seconds")
 	}
 }
 
 func TestWhatALongStallHasLeftIsSoonRefusedForGood(t *testing.T) {
 	for age, final := range map[time.Duration]bool{2 * time.Second: false, 5 * time.Second: true} {
 		var c Controller
-		for range 5 {
+		for range 4 {
 			for range 1000 {
 				c.Judge(Call{Age: age, Clients: 100}, Load{Others: 100}, Abreast)
 			}
-			c.Observe(leastRoom, leastRoom, prompt)
 			c.Review(Period, 0)
 		}
 		if c.Overloaded() != final {
