@@ -8,3 +8,5 @@ These questions need separate machines, and were written down before any were st
 2. Does a mirror that ran through that hour hold exactly the group's data?
 3. Does a restore of 2 GB end well while a fleet knocks and a replica dies?
 4. Does a power cut under 200,000 controllers still end leases?
+5. Why do gateways change their replica again and again after that power cut?
+6. What do the link's slices cost `grid` behind gateways, against `b4ced4d7`?
