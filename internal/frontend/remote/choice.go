@@ -43,6 +43,8 @@ type chooser struct {
 	// endpoints are those that were given, and learnt the members' that were not.
 	endpoints, learnt []string
 	failures          map[string]failure
+	// hosts is as in the Config. An address may have so many links.
+	hosts func(address string) int
 	// members has all their addresses, of which a majority must serve.
 	members  []string
 	majority int
@@ -264,9 +266,17 @@ func (c *carrier) unlinked(now time.Time) []string {
 	known := slices.Concat(c.endpoints, c.learnt)
 	maps.DeleteFunc(c.failures, func(address string, _ failure) bool { return !slices.Contains(known, address) })
 	return slices.DeleteFunc(known, func(address string) bool {
-		linked := func(l *link) bool { return l.address == address && (l == c.current || !l.chosen && !l.ended) }
+		free := 1
+		if c.hosts != nil {
+			free = c.hosts(address)
+		}
+		for _, l := range c.links {
+			if l.address == address && (l == c.current || !l.chosen && !l.ended) {
+				free--
+			}
+		}
 		f := c.failures[address]
-		return slices.ContainsFunc(c.links, linked) || now.Sub(f.at).Abs() < min(f.pause, longestPause)
+		return free <= 0 || now.Sub(f.at).Abs() < min(f.pause, longestPause)
 	})
 }
 

@@ -1,9 +1,12 @@
 package remote
 
 import (
+	"context"
 	"errors"
+	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -219,5 +222,21 @@ func TestACensusNamesTheGatewaysThatDoNotAnswer(t *testing.T) {
 		if _, silent := p.dock.Certificates(r.ctx); len(silent) != 1 {
 			t.Error("it misses", silent)
 		}
+	})
+}
+
+func TestAGatewayTriesEachHostOfAName(t *testing.T) {
+	story(t, 3, func(r *rig) {
+		r.replicas[0].trouble.Store(new(errors.New("it is cut off")))
+		r.replicas[1].pause(true)
+		var turn atomic.Int32
+		g := r.launchWith(func(config *Config) {
+			config.Endpoints, config.hosts = []string{"north:2379"}, func(string) int { return 3 }
+			config.Dial = func(ctx context.Context, _ string) (net.Conn, error) {
+				return r.dial(ctx, r.replicas[(turn.Add(1)-1)%3].address)
+			}
+		})
+		r.within(3*time.Second, "the gateway is ready", func() bool { return g.Ready() == nil })
+		r.must(do(g, get("n")).err)
 	})
 }

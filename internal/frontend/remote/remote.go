@@ -32,6 +32,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/lookup"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/admission"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
@@ -54,6 +55,8 @@ type Config struct {
 	TLS, GatewayTLS *tls.Config
 	// Dial may be nil, for TCP.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// hosts tells how many an address leads to, in turn. If it is nil, each leads to one.
+	hosts func(address string) int
 	// Gateways are the URLs that clients are told in place of the members', this gateway's first.
 	Gateways []string
 	Access   *access.Controller
@@ -111,9 +114,8 @@ type View struct {
 // New returns a backend, which does nothing until Run.
 func New(config Config, registry prometheus.Registerer) *Backend {
 	if config.Dial == nil {
-		config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
-		}
+		names := new(lookup.Turns)
+		config.Dial, config.hosts = names.Dial, names.Hosts
 	}
 	b := &Backend{config: config, wake: access.NewBell(), events: make(chan event, 64), seals: make(chan []byte, 64), joined: make(chan struct{})}
 	b.Batcher = batcher.New(b, registry)
@@ -132,6 +134,7 @@ func New(config Config, registry prometheus.Registerer) *Backend {
 func (b *Backend) Run(ctx context.Context, alive func()) error {
 	ctx, stop := context.WithCancel(ctx)
 	b.carrier = newCarrier(host{b, ctx}, &b.marks, b.config)
+	b.carrier.hosts = b.config.hosts
 	defer b.running.Wait()
 	defer b.Close()
 	defer stop()

@@ -287,7 +287,9 @@ type gateway struct {
 }
 
 // launch starts a gateway that is given some replicas, or else all.
-func (r *rig) launch(known ...*replica) *gateway {
+func (r *rig) launch(known ...*replica) *gateway { return r.launchWith(func(*Config) {}, known...) }
+
+func (r *rig) launchWith(adjust func(*Config), known ...*replica) *gateway {
 	config := Config{Dial: r.dial, Gateways: []string{"http://gateway:2379"}, Access: access.New(access.Config{}), Log: slog.New(slog.DiscardHandler)}
 	if known == nil {
 		known = r.replicas
@@ -298,6 +300,7 @@ func (r *rig) launch(known ...*replica) *gateway {
 	for i := range r.others {
 		config.Gateways = append(config.Gateways, fmt.Sprint("http://other:", i))
 	}
+	adjust(&config)
 	g := &gateway{Backend: New(config, prometheus.NewRegistry()), rig: r, ended: make(chan error, 1)}
 	g.broker = watch.NewBroker(g.Backend)
 	r.running.Go(func() {
