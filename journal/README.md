@@ -219,6 +219,7 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [A refused call waits in its client](clients/a-refused-call-waits-in-its-client.md) | A client with no retry to spare ended a call at its first refusal, though the call had 30 s and the overload might last one. |
 | [Each refusal has one reason, from one list](clients/each-refusal-has-one-reason.md) | About 25 rules could refuse a call, and `keelhaul_requests_total{outcome="refused"}` did not say which had. |
 | [Time the queues themselves, and refuse only while one stands](clients/refuse-only-for-a-queue.md) | The last rule judged by the whole wait, in which a slow group and a full one look the same. |
+| [A full port takes newcomers as guests, so that they can renew](clients/a-full-port-takes-guests.md) | After a power cut under 200,000 controllers, up to 281 lost their leases. |
 
 ## Security
 
@@ -320,6 +321,7 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [State each known issue once, by its cause, and not in the README](testing/state-each-known-issue-once.md) | Of 89 issues, 10 could be ended and 19 lie outside the fault model. The page says where each went. |
 | [The gate goes on to more seeds if a rare kind of reset has not come up](testing/go-on-to-more-seeds-for-a-rare-reset.md) | 3,200 seeds held, and none reached one kind of salvage. |
 | [The gate runs in lanes, and its computing takes the time that is left](testing/run-the-gate-in-lanes.md) | The gate took 35 to 53 minutes on 32 cores, and mostly waited. |
+| [Cut a mirror's power at any change, and judge by true times](testing/cut-a-mirrors-power-at-any-change.md) | The mirror's seeds stopped it in good order, and imitated a power cut by appending a torn frame. |
 
 ## Terms
 

@@ -29,6 +29,8 @@ const (
 	scoutInterval = 10 * time.Second
 	// A replica is slow once its batches have taken over slowWait for slowFor. The looks then come sooner, less so the longer that lasts.
 	slowWait, slowFor = 200 * time.Millisecond, 500 * time.Millisecond
+	// A gateway's own load may make any replica slow. So each move from a slow one lets it bear the next three times as long, up to longestSlow.
+	longestSlow = 13500 * time.Millisecond
 	// A gateway is far from a round trip of farTrip. It speaks on its warm link once in warmInterval.
 	farTrip, warmInterval = 250 * time.Millisecond, 5 * time.Second
 	// logInterval is how often the failure of one endpoint is logged.
@@ -55,9 +57,9 @@ type chooser struct {
 	groupTime, timeAt time.Time
 	// unwell is how long the current link has not been good, and scoutIn the time until the next look around.
 	unwell, scoutIn time.Duration
-	// slow is how long its replica's batches have taken over slowWait.
-	slow  time.Duration
-	moves uint64
+	// slow is how long its replica's batches have taken over slowWait. It bears that for slowFor and for inured, which runs out while they are quick.
+	slow, inured time.Duration
+	moves        uint64
 	// warming is set unless the last look around was for a warm link, and has found none.
 	warming bool
 }
@@ -145,8 +147,9 @@ func (c *carrier) choose(now time.Time) {
 		c.unwell = 0
 	}
 	if c.slow = min(max(c.slow, 0), time.Minute) + tick; own != good || c.current.wait() <= slowWait {
-		c.slow = 0
+		c.slow, c.inured = 0, c.inured-tick
 	}
+	c.inured = min(max(c.inured, 0), longestSlow-slowFor)
 	// To connect takes three round trips, so that begins before the link is given up.
 	searching := own == dead || c.unwell > grace || c.current.silent > c.current.patience()/2
 	if best := c.best(now); best != nil && (searching && best.grade() > own || best.grade() == good && own == good && c.prefers(best)) {
@@ -169,11 +172,13 @@ func (c *carrier) prefers(other *link) bool {
 	if c.current.quickest >= farTrip && c.current.silent > c.current.patience()*3/4 && other.silent < c.current.silent && !c.crossing {
 		return true
 	}
-	if c.slow >= slowFor && c.current.slowerThan(other) {
+	if c.tooSlow() && c.current.slowerThan(other) {
 		return true
 	}
-	return other.standing.Gateways+2 <= c.current.standing.Gateways && !other.slowerThan(c.current) && !c.crossing
+	return other.standing.Gateways+2 <= c.current.standing.Gateways && (c.inured == 0 || c.tooSlow()) && !other.slowerThan(c.current) && !c.crossing
 }
+
+func (c *chooser) tooSlow() bool { return c.slow >= slowFor+c.inured }
 
 // best returns nil until the candidates have had time to answer.
 func (c *carrier) best(now time.Time) *link {
@@ -218,6 +223,9 @@ func (c *carrier) join(heard []*link, now time.Time) {
 
 func (c *carrier) move(to *link) {
 	c.log.Info("using a replica", "address", to.address, "replica", fmt.Sprint("r", to.standing.Seat+1), "because", c.whyLeave())
+	if c.tooSlow() {
+		c.inured = 3*(slowFor+c.inured) - slowFor
+	}
 	if c.leave(); !c.timeAt.IsZero() {
 		c.moves++
 	}
@@ -240,7 +248,7 @@ func (c *carrier) whyLeave() string {
 		return "the last cannot serve: " + l.standing.Trouble
 	case l.grade() == weary:
 		return "the last lags"
-	case c.slow >= slowFor:
+	case c.tooSlow():
 		return "the last is slow"
 	}
 	return "the last has more gateways"
@@ -307,10 +315,10 @@ func (c *carrier) scout(now time.Time) {
 	if wantsWarm && c.warming && len(c.candidates()) == 0 {
 		c.scoutIn, c.warming = 0, false
 	}
-	if c.scoutIn = min(c.scoutIn, 2*scoutInterval) - tick; c.scoutIn > 0 && c.slow != slowFor {
+	if c.scoutIn = min(c.scoutIn, 2*scoutInterval) - tick; c.scoutIn > 0 && c.slow != slowFor+c.inured {
 		return
 	}
-	slow := c.slow >= slowFor
+	slow := c.tooSlow()
 	if c.scoutIn = scoutInterval/2 + rand.N(scoutInterval); slow {
 		c.scoutIn = min(c.scoutIn, c.slow/2)
 	}

@@ -105,6 +105,32 @@ func TestGatewaysLeaveASlowReplicaAndStayAway(t *testing.T) {
 	})
 }
 
+// After a power cut a replica is slow for as long as it has requests, which must read its disk.
+func TestAGatewayStopsMovingIfItsOwnLoadMakesEachReplicaSlow(t *testing.T) {
+	story(t, 3, func(r *rig) {
+		g := r.gateway()
+		slowOnlyInUse := func() {
+			for _, p := range r.replicas {
+				if p.wait.Store(0); p == g.inUse() {
+					p.wait.Store(int64(time.Second))
+				}
+			}
+		}
+		for range 300 {
+			slowOnlyInUse()
+			time.Sleep(100 * ms)
+		}
+		moves := g.View().Moves
+		if moves > 4 {
+			t.Errorf("it has moved %d times in 30 s", moves)
+		}
+		g.inUse().wait.Store(0)
+		time.Sleep(20 * time.Second)
+		slowOnlyInUse()
+		r.within(time.Second, "it leaves a slow one at once again", func() bool { return g.View().Moves > moves })
+	})
+}
+
 func TestAGatewayStaysAndLooksSeldomIfAllAreSlow(t *testing.T) {
 	story(t, 2, func(r *rig) {
 		g := r.gateway()
