@@ -264,8 +264,10 @@ func seconds(n int64) time.Duration {
 func writes(request *pb.Request) bool {
 	switch op := request.Op.(type) {
 	case *pb.Request_Put, *pb.Request_DeleteRange, *pb.Request_Add, *pb.Request_LeaseGrant, *pb.Request_LeaseRevoke, *pb.Request_Restore,
-		*pb.Request_ProducerRetire, *pb.Request_AuditSet:
+		*pb.Request_ProducerRetire, *pb.Request_AuditSet, *pb.Request_Release:
 		return true
+	case *pb.Request_Acquire:
+		return op.Acquire.GetStep() != pb.AcquireStep_ACQUIRE_STEP_LOOK
 	case *pb.Request_Txn:
 		return txnWrites(op.Txn)
 	}

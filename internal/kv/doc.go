@@ -45,6 +45,8 @@
 //	leaseKeeper      lease.go                granting and renewing leases
 //	recordKeeper     records.go, queued.go   keys: changing one, committing and rolling back; count.go counts them
 //	operations       write.go, range.go      put, add, delete and range; conditional.go has etcd's transactions
+//	ticketKeeper     tickets.go              the order of those who wait for a lock without a key
+//	lockKeeper       locks.go, leader.go     who holds a lock, and who is named as its leader
 //	eventReader      events.go               reading on from a past revision
 //	sessionKeeper    session.go, evict.go    applying a retried write once
 //	producerKeeper   producer*.go            the same, for a client that numbers its writes across its own restarts

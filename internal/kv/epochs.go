@@ -81,6 +81,32 @@ func (k *epochKeeper) each(from int64, visit func(key []byte, record *pb.Epoch) 
 	})
 }
 
+// lossKey is that of a row with an epoch and its last loss, which spares each step of a lock a look at the records.
+func (k *epochKeeper) lossKey() []byte { return k.key(metadata, []byte("loss")) }
+
+func (k *epochKeeper) saveLastLoss() {
+	row := AppendNumbers(nil, k.meta.epoch, k.findLastLoss())
+	k.store.Put(k.lossKey(), row)
+}
+
+// lastLoss returns the index at which the latest epoch opened that may have lost writes, or zero.
+func (k *epochKeeper) lastLoss() int64 {
+	row, found := k.store.Get(k.lossKey())
+	if in := (Reader{Rest: row}); found && in.Number() == k.meta.epoch {
+		return min(max(in.Number(), 0), k.meta.index)
+	}
+	return min(max(k.findLastLoss(), 0), k.meta.index)
+}
+
+func (k *epochKeeper) findLastLoss() int64 {
+	var all pb.EpochsResponse
+	k.each(0, func(_ []byte, record *pb.Epoch) bool {
+		all.Epochs = append(all.Epochs, record)
+		return true
+	})
+	return int64(all.LastLoss())
+}
+
 func (k *epochKeeper) list(r *pb.EpochsRequest) *pb.EpochsResponse {
 	response, after := &pb.EpochsResponse{IntactMillis: k.graces.intactMillis()}, r.After
 	if len(r.Lock) > 0 {

@@ -2,6 +2,7 @@ package kv
 
 import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/format"
 	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
@@ -68,6 +69,9 @@ func (m *Machine) admit(r *pb.Request, wrapped []byte, author Author, read bool)
 	if tx.client, tx.named = Owner(author).Limited(), Owner(author); !tx.named.Sane() {
 		return pb.Error_ERROR_CHECKSUM
 	}
+	if tx.rules < format.Rules9 && (r.GetAcquire() != nil || r.GetRelease() != nil || r.GetLeader() != nil) {
+		r.Op = nil // those rules know no such request
+	}
 	if tx.keepsOut(r) {
 		return pb.Error_ERROR_RESERVE
 	}
@@ -109,6 +113,12 @@ func (m *Machine) execute(r *pb.Request) *pb.Response {
 		response.Result = tx.spares.asAdd.of(pb.Response_Add{Add: m.operations.add(op.Add)})
 	case *pb.Request_Txn:
 		response.Result = tx.spares.asTxn.of(pb.Response_Txn{Txn: m.operations.conditional(op.Txn)})
+	case *pb.Request_Acquire:
+		response.Result = &pb.Response_Acquire{Acquire: m.locks.acquire(op.Acquire)}
+	case *pb.Request_Release:
+		response.Result = &pb.Response_Release{Release: m.locks.release(op.Release)}
+	case *pb.Request_Leader:
+		response.Result = &pb.Response_Leader{Leader: m.locks.leader(op.Leader)}
 	case *pb.Request_LeaseRenew:
 		response.Result = tx.spares.asRenew.of(pb.Response_LeaseRenew{LeaseRenew: m.leases.renew(op.LeaseRenew.Id)})
 	case *pb.Request_LeaseGrant:

@@ -2,8 +2,10 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"strconv"
 
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
@@ -49,6 +51,17 @@ func (k *graceKeeper) note(name []byte, ttl int64) {
 func (k *graceKeeper) forgottenTTL(name []byte) int64 {
 	row, _ := k.store.Get(k.key(forgotten, name))
 	return graceIn(row)
+}
+
+// wait returns the whole grace of a claim whose lease has a TTL, and what is left of it, in milliseconds. A forgotten
+// holder's last good renewal was before the epoch opened, and so before any client first saw that epoch.
+func (k *graceKeeper) wait(r *pb.AcquireRequest, ttl int64) (grace, left int64) {
+	grace = max(cmp.Or(saneAge(r.GraceMillis), ttl*1000), k.forgottenTTL(r.Name)*1000)
+	passed := k.intactMillis()
+	if r.KnownEpoch == uint64(k.meta.epoch) {
+		passed = max(passed, r.KnownMillis)
+	}
+	return grace, max(grace-passed, 0)
 }
 
 func graceIn(row []byte) int64 {

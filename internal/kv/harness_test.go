@@ -66,6 +66,12 @@ func wrap(op any) *pb.Request {
 		r.Op = &pb.Request_Hash{Hash: op}
 	case *pb.EpochsRequest:
 		r.Op = &pb.Request_Epochs{Epochs: op}
+	case *pb.AcquireRequest:
+		r.Op = &pb.Request_Acquire{Acquire: op}
+	case *pb.ReleaseRequest:
+		r.Op = &pb.Request_Release{Release: op}
+	case *pb.LeaderRequest:
+		r.Op = &pb.Request_Leader{Leader: op}
 	case *pb.ExpiryVotes:
 		r.Op = &pb.Request_ExpiryVotes{ExpiryVotes: op}
 	}

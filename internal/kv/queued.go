@@ -5,8 +5,43 @@ import (
 	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
-// A key's attachment to its lease can bear a note for package queue: see PutRequest.queued_at.
-// It goes with the key or its lease, and a repair drops it.
+// A note is what a key's attachment to its lease bears if that key is a place in a queue.
+// It goes with the key or its lease, and a repair drops it. A backup keeps its state.
+type note struct {
+	// state is zero if the key is not known to be a place.
+	state int64
+	// These name the last call that took the place: see pb.Take.
+	line uint64
+	call int64
+}
+
+// The states of a place. Stored data also has 1 and -2, which do not say whether it has won.
+const (
+	// waitingNote says that its grace was not over at its last step, and readyNote that it was.
+	waitingNote, readyNote = -1, -3
+	heldNote               = -4
+	// refusedNote is for a refusal that its client may not have heard.
+	refusedNote = -5
+)
+
+// heardNote says that a key's client has heard that it was refused since a loss. No note from before that loss is as high.
+func heardNote(loss int64) int64 { return loss + 1 }
+
+// isDecided reports whether a note says if its place has won.
+func (n note) isDecided() bool { return n.state > 1 || n.state == waitingNote || n.state <= readyNote }
+
+func (k *recordKeeper) noteOf(key []byte, lease int64) note {
+	row, _ := k.store.Get(k.key(attachments, key, lease))
+	in := Reader{Rest: row}
+	return note{in.Number(), uint64(in.Number()), in.Number()}
+}
+
+// saveNote does nothing to a key that is not on the lease.
+func (k *recordKeeper) saveNote(key []byte, lease int64, n note) {
+	if _, attached := k.store.Get(k.key(attachments, key, lease)); attached && !k.abandoned() {
+		k.store.Put(k.key(attachments, key, lease), AppendNumbers(nil, n.state, int64(n.line), n.call))
+	}
+}
 
 func (k *recordKeeper) noteQueued(r *pb.PutRequest) {
 	if r.QueuedAt == 0 || k.failed() {

@@ -82,7 +82,9 @@ func recordLog(t *testing.T, rules format.Rules) *recording {
 	c.members.Manifest, c.members.Seats = 1, 0b10_0000_0011
 	c.add(step{Opens: new(c.members)})
 	c.rations()
+	c.contend(20)
 	c.reset(Reset{RollCall: true, Lossy: true, Kept: c.Index()})
+	c.contend(60)
 	c.mingle(40)
 	c.restoreBackup()
 	c.hugeLease()
@@ -244,6 +246,24 @@ func (c *recorder) longSession() {
 		}
 	}
 	c.write(0, del("session", ""))
+}
+
+// contend takes steps of all kinds towards three locks, for so many half seconds. Some of the keys are from an earlier call.
+func (c *recorder) contend(ticks int) {
+	for range ticks {
+		for range 6 {
+			lease := 0x80 + c.Int64N(8)
+			r := &pb.AcquireRequest{
+				Name: fmt.Append(nil, "queue", c.IntN(3)), Lease: lease, Value: c.key(), Claimant: pb.Claimant(c.IntN(7)), Step: pb.AcquireStep(c.IntN(4) * c.IntN(2)),
+				Take: &pb.Take{Line: 1, Call: c.Int64N(3)}, GraceMillis: c.Int64N(2) * 4000, Loss: c.epochs.lastLoss(), IfFound: []*pb.RangeRequest{get("queue", "queuf")},
+			}
+			r.Token = c.parts.keys.current(r.Key()).Created * c.Int64N(2)
+			if c.write(0, grant(lease, 14), &pb.LeaseRenewRequest{Id: lease}, r); c.IntN(3) == 0 {
+				c.write(0, &pb.LeaderRequest{Name: r.Name}, &pb.ReleaseRequest{Key: r.Key(), Take: &pb.Take{Line: 1, Call: 2}})
+			}
+		}
+		c.wait(1)
+	}
 }
 
 // leasesOfNames has limited clients' leases run out together, and one be revoked with too few rights.

@@ -128,7 +128,11 @@ func (p *reaper) makeWay(r *pb.Request) {
 		return
 	}
 	room, workBefore := wholeSlices*p.limits.SliceBytes, p.work()
-	eachWritten(r.GetPut(), r.GetAdd(), r.GetTxn(), func(key []byte) {
+	put := r.GetPut()
+	if lock := r.GetAcquire(); lock != nil && !ReadOnly(r) {
+		put = &pb.PutRequest{Key: lock.Key()}
+	}
+	eachWritten(put, r.GetAdd(), r.GetTxn(), func(key []byte) {
 		if room <= 0 || p.rationing && p.work()-workBefore > rationWork {
 			p.workDecided = true
 			return

@@ -15,11 +15,12 @@ import (
 type table byte
 
 const (
-	attachments    table = 'a' // lease, key: nothing
+	attachments    table = 'a' // lease, key: nothing, or a note
 	cohorts        table = 'c' // nothing: the ages of the leases; or "spell": a spell
 	tombstones     table = 'd' // key: the record of its deletion, while history has that
 	epochs         table = 'e' // epoch: a pb.Epoch
 	forgotten      table = 'f' // name of a lock: the longest TTL of the places that a restore took from its queue
+	tickets        table = 'g' // hash of a lock's name: a line; or nothing: how many tickets were issued
 	pages          table = 'h' // moment of the last item: a page of history
 	records        table = 'k' // key: a record
 	leases         table = 'l' // id: a lease

@@ -686,7 +686,7 @@ type PutRequest struct {
 	OnlyIf PutCondition `protobuf:"varint,8,opt,name=only_if,json=onlyIf,proto3,enum=keelhaul.v1.PutCondition" json:"only_if,omitempty"`
 	// With anew, an earlier revision for the key's creation. It is never below the one that the key had.
 	CreateRevision int64 `protobuf:"varint,9,opt,name=create_revision,json=createRevision,proto3" json:"create_revision,omitempty"`
-	// Notes an index at which a key NAME/LEASE was seen to be a place in a queue. A put that
+	// Notes that a key NAME/LEASE is a place in a queue, and in which state. A put that
 	// also ignores the value and the lease, and is not anew, does nothing else: it takes no revision.
 	QueuedAt      int64 `protobuf:"varint,10,opt,name=queued_at,json=queuedAt,proto3" json:"queued_at,omitempty"`
 	unknownFields protoimpl.UnknownFields

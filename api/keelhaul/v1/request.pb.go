@@ -249,6 +249,9 @@ type Request struct {
 	//	*Request_AuditSet
 	//	*Request_AuditList
 	//	*Request_Mirror
+	//	*Request_Acquire
+	//	*Request_Release
+	//	*Request_Leader
 	//	*Request_ExpiryVotes
 	//	*Request_Revocations
 	//	*Request_NextManifest
@@ -540,6 +543,33 @@ func (x *Request) GetMirror() *MirrorRequest {
 	return nil
 }
 
+func (x *Request) GetAcquire() *AcquireRequest {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Acquire); ok {
+			return x.Acquire
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetRelease() *ReleaseRequest {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Release); ok {
+			return x.Release
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetLeader() *LeaderRequest {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Leader); ok {
+			return x.Leader
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetExpiryVotes() *ExpiryVotes {
 	if x != nil {
 		if x, ok := x.Op.(*Request_ExpiryVotes); ok {
@@ -671,6 +701,18 @@ type Request_Mirror struct {
 	Mirror *MirrorRequest `protobuf:"bytes,52,opt,name=mirror,proto3,oneof"`
 }
 
+type Request_Acquire struct {
+	Acquire *AcquireRequest `protobuf:"bytes,53,opt,name=acquire,proto3,oneof"`
+}
+
+type Request_Release struct {
+	Release *ReleaseRequest `protobuf:"bytes,54,opt,name=release,proto3,oneof"`
+}
+
+type Request_Leader struct {
+	Leader *LeaderRequest `protobuf:"bytes,55,opt,name=leader,proto3,oneof"`
+}
+
 type Request_ExpiryVotes struct {
 	// For replicas only: from a client it is ERROR_MALFORMED.
 	ExpiryVotes *ExpiryVotes `protobuf:"bytes,19,opt,name=expiry_votes,json=expiryVotes,proto3,oneof"`
@@ -736,6 +778,12 @@ func (*Request_AuditList) isRequest_Op() {}
 
 func (*Request_Mirror) isRequest_Op() {}
 
+func (*Request_Acquire) isRequest_Op() {}
+
+func (*Request_Release) isRequest_Op() {}
+
+func (*Request_Leader) isRequest_Op() {}
+
 func (*Request_ExpiryVotes) isRequest_Op() {}
 
 func (*Request_Revocations) isRequest_Op() {}
@@ -787,6 +835,9 @@ type Response struct {
 	//	*Response_AuditSet
 	//	*Response_AuditList
 	//	*Response_Mirror
+	//	*Response_Acquire
+	//	*Response_Release
+	//	*Response_Leader
 	//	*Response_Revocations
 	//	*Response_NextManifest
 	Result        isResponse_Result `protobuf_oneof:"result"`
@@ -1112,6 +1163,33 @@ func (x *Response) GetMirror() *MirrorResponse {
 	return nil
 }
 
+func (x *Response) GetAcquire() *AcquireResponse {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Acquire); ok {
+			return x.Acquire
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetRelease() *ReleaseResponse {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Release); ok {
+			return x.Release
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetLeader() *LeaderResponse {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Leader); ok {
+			return x.Leader
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetRevocations() *RevocationsResponse {
 	if x != nil {
 		if x, ok := x.Result.(*Response_Revocations); ok {
@@ -1234,6 +1312,18 @@ type Response_Mirror struct {
 	Mirror *MirrorResponse `protobuf:"bytes,52,opt,name=mirror,proto3,oneof"`
 }
 
+type Response_Acquire struct {
+	Acquire *AcquireResponse `protobuf:"bytes,53,opt,name=acquire,proto3,oneof"`
+}
+
+type Response_Release struct {
+	Release *ReleaseResponse `protobuf:"bytes,54,opt,name=release,proto3,oneof"`
+}
+
+type Response_Leader struct {
+	Leader *LeaderResponse `protobuf:"bytes,55,opt,name=leader,proto3,oneof"`
+}
+
 type Response_Revocations struct {
 	Revocations *RevocationsResponse `protobuf:"bytes,30,opt,name=revocations,proto3,oneof"`
 }
@@ -1291,6 +1381,12 @@ func (*Response_AuditSet) isResponse_Result() {}
 func (*Response_AuditList) isResponse_Result() {}
 
 func (*Response_Mirror) isResponse_Result() {}
+
+func (*Response_Acquire) isResponse_Result() {}
+
+func (*Response_Release) isResponse_Result() {}
+
+func (*Response_Leader) isResponse_Result() {}
 
 func (*Response_Revocations) isResponse_Result() {}
 
@@ -2471,7 +2567,7 @@ var File_keelhaul_v1_request_proto protoreflect.FileDescriptor
 
 const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\n" +
-	"\x19keelhaul/v1/request.proto\x12\vkeelhaul.v1\x1a\x17keelhaul/v1/audit.proto\x1a\x18keelhaul/v1/backup.proto\x1a\x16keelhaul/v1/keys.proto\x1a\x18keelhaul/v1/leases.proto\x1a\x18keelhaul/v1/mirror.proto\x1a\x1bkeelhaul/v1/producers.proto\"\xe3\x0e\n" +
+	"\x19keelhaul/v1/request.proto\x12\vkeelhaul.v1\x1a\x17keelhaul/v1/audit.proto\x1a\x18keelhaul/v1/backup.proto\x1a\x16keelhaul/v1/keys.proto\x1a\x18keelhaul/v1/leases.proto\x1a\x17keelhaul/v1/locks.proto\x1a\x18keelhaul/v1/mirror.proto\x1a\x1bkeelhaul/v1/producers.proto\"\x8b\x10\n" +
 	"\aRequest\x12.\n" +
 	"\asession\x18\x01 \x01(\v2\x14.keelhaul.v1.SessionR\asession\x121\n" +
 	"\bproducer\x18\x18 \x01(\v2\x15.keelhaul.v1.ProducerR\bproducer\x128\n" +
@@ -2506,11 +2602,14 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\taudit_set\x18% \x01(\v2\x1c.keelhaul.v1.AuditSetRequestH\x00R\bauditSet\x12>\n" +
 	"\n" +
 	"audit_list\x18& \x01(\v2\x1d.keelhaul.v1.AuditListRequestH\x00R\tauditList\x124\n" +
-	"\x06mirror\x184 \x01(\v2\x1a.keelhaul.v1.MirrorRequestH\x00R\x06mirror\x12=\n" +
+	"\x06mirror\x184 \x01(\v2\x1a.keelhaul.v1.MirrorRequestH\x00R\x06mirror\x127\n" +
+	"\aacquire\x185 \x01(\v2\x1b.keelhaul.v1.AcquireRequestH\x00R\aacquire\x127\n" +
+	"\arelease\x186 \x01(\v2\x1b.keelhaul.v1.ReleaseRequestH\x00R\arelease\x124\n" +
+	"\x06leader\x187 \x01(\v2\x1a.keelhaul.v1.LeaderRequestH\x00R\x06leader\x12=\n" +
 	"\fexpiry_votes\x18\x13 \x01(\v2\x18.keelhaul.v1.ExpiryVotesH\x00R\vexpiryVotes\x12C\n" +
 	"\vrevocations\x18\x1e \x01(\v2\x1f.keelhaul.v1.RevocationsRequestH\x00R\vrevocations\x12G\n" +
 	"\rnext_manifest\x18# \x01(\v2 .keelhaul.v1.NextManifestRequestH\x00R\fnextManifestB\x04\n" +
-	"\x02op\"\xed\x0f\n" +
+	"\x02op\"\x98\x11\n" +
 	"\bResponse\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.keelhaul.v1.HeaderR\x06header\x12(\n" +
 	"\x05error\x18\x14 \x01(\x0e2\x12.keelhaul.v1.ErrorR\x05error\x12)\n" +
@@ -2549,7 +2648,10 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\taudit_set\x18% \x01(\v2\x18.keelhaul.v1.AuditTrailsH\x00R\bauditSet\x129\n" +
 	"\n" +
 	"audit_list\x18& \x01(\v2\x18.keelhaul.v1.AuditTrailsH\x00R\tauditList\x125\n" +
-	"\x06mirror\x184 \x01(\v2\x1b.keelhaul.v1.MirrorResponseH\x00R\x06mirror\x12D\n" +
+	"\x06mirror\x184 \x01(\v2\x1b.keelhaul.v1.MirrorResponseH\x00R\x06mirror\x128\n" +
+	"\aacquire\x185 \x01(\v2\x1c.keelhaul.v1.AcquireResponseH\x00R\aacquire\x128\n" +
+	"\arelease\x186 \x01(\v2\x1c.keelhaul.v1.ReleaseResponseH\x00R\arelease\x125\n" +
+	"\x06leader\x187 \x01(\v2\x1b.keelhaul.v1.LeaderResponseH\x00R\x06leader\x12D\n" +
 	"\vrevocations\x18\x1e \x01(\v2 .keelhaul.v1.RevocationsResponseH\x00R\vrevocations\x12H\n" +
 	"\rnext_manifest\x18# \x01(\v2!.keelhaul.v1.NextManifestResponseH\x00R\fnextManifestB\b\n" +
 	"\x06result\"4\n" +
@@ -2732,27 +2834,33 @@ var file_keelhaul_v1_request_proto_goTypes = []any{
 	(*AuditSetRequest)(nil),         // 40: keelhaul.v1.AuditSetRequest
 	(*AuditListRequest)(nil),        // 41: keelhaul.v1.AuditListRequest
 	(*MirrorRequest)(nil),           // 42: keelhaul.v1.MirrorRequest
-	(*ExpiryVotes)(nil),             // 43: keelhaul.v1.ExpiryVotes
-	(*RangeResponse)(nil),           // 44: keelhaul.v1.RangeResponse
-	(*PutResponse)(nil),             // 45: keelhaul.v1.PutResponse
-	(*DeleteRangeResponse)(nil),     // 46: keelhaul.v1.DeleteRangeResponse
-	(*AddResponse)(nil),             // 47: keelhaul.v1.AddResponse
-	(*TxnResponse)(nil),             // 48: keelhaul.v1.TxnResponse
-	(*LeaseRenewResponse)(nil),      // 49: keelhaul.v1.LeaseRenewResponse
-	(*LeaseGrantResponse)(nil),      // 50: keelhaul.v1.LeaseGrantResponse
-	(*LeaseRevokeResponse)(nil),     // 51: keelhaul.v1.LeaseRevokeResponse
-	(*LeaseTimeToLiveResponse)(nil), // 52: keelhaul.v1.LeaseTimeToLiveResponse
-	(*LeaseListResponse)(nil),       // 53: keelhaul.v1.LeaseListResponse
-	(*HistoryResponse)(nil),         // 54: keelhaul.v1.HistoryResponse
-	(*CompactResponse)(nil),         // 55: keelhaul.v1.CompactResponse
-	(*BackupResponse)(nil),          // 56: keelhaul.v1.BackupResponse
-	(*RestoreResponse)(nil),         // 57: keelhaul.v1.RestoreResponse
-	(*ProducerListResponse)(nil),    // 58: keelhaul.v1.ProducerListResponse
-	(*ProducerRetireResponse)(nil),  // 59: keelhaul.v1.ProducerRetireResponse
-	(*AuditResponse)(nil),           // 60: keelhaul.v1.AuditResponse
-	(*AuditTrails)(nil),             // 61: keelhaul.v1.AuditTrails
-	(*MirrorResponse)(nil),          // 62: keelhaul.v1.MirrorResponse
-	(*Restore)(nil),                 // 63: keelhaul.v1.Restore
+	(*AcquireRequest)(nil),          // 43: keelhaul.v1.AcquireRequest
+	(*ReleaseRequest)(nil),          // 44: keelhaul.v1.ReleaseRequest
+	(*LeaderRequest)(nil),           // 45: keelhaul.v1.LeaderRequest
+	(*ExpiryVotes)(nil),             // 46: keelhaul.v1.ExpiryVotes
+	(*RangeResponse)(nil),           // 47: keelhaul.v1.RangeResponse
+	(*PutResponse)(nil),             // 48: keelhaul.v1.PutResponse
+	(*DeleteRangeResponse)(nil),     // 49: keelhaul.v1.DeleteRangeResponse
+	(*AddResponse)(nil),             // 50: keelhaul.v1.AddResponse
+	(*TxnResponse)(nil),             // 51: keelhaul.v1.TxnResponse
+	(*LeaseRenewResponse)(nil),      // 52: keelhaul.v1.LeaseRenewResponse
+	(*LeaseGrantResponse)(nil),      // 53: keelhaul.v1.LeaseGrantResponse
+	(*LeaseRevokeResponse)(nil),     // 54: keelhaul.v1.LeaseRevokeResponse
+	(*LeaseTimeToLiveResponse)(nil), // 55: keelhaul.v1.LeaseTimeToLiveResponse
+	(*LeaseListResponse)(nil),       // 56: keelhaul.v1.LeaseListResponse
+	(*HistoryResponse)(nil),         // 57: keelhaul.v1.HistoryResponse
+	(*CompactResponse)(nil),         // 58: keelhaul.v1.CompactResponse
+	(*BackupResponse)(nil),          // 59: keelhaul.v1.BackupResponse
+	(*RestoreResponse)(nil),         // 60: keelhaul.v1.RestoreResponse
+	(*ProducerListResponse)(nil),    // 61: keelhaul.v1.ProducerListResponse
+	(*ProducerRetireResponse)(nil),  // 62: keelhaul.v1.ProducerRetireResponse
+	(*AuditResponse)(nil),           // 63: keelhaul.v1.AuditResponse
+	(*AuditTrails)(nil),             // 64: keelhaul.v1.AuditTrails
+	(*MirrorResponse)(nil),          // 65: keelhaul.v1.MirrorResponse
+	(*AcquireResponse)(nil),         // 66: keelhaul.v1.AcquireResponse
+	(*ReleaseResponse)(nil),         // 67: keelhaul.v1.ReleaseResponse
+	(*LeaderResponse)(nil),          // 68: keelhaul.v1.LeaderResponse
+	(*Restore)(nil),                 // 69: keelhaul.v1.Restore
 }
 var file_keelhaul_v1_request_proto_depIdxs = []int32{
 	5,  // 0: keelhaul.v1.Request.session:type_name -> keelhaul.v1.Session
@@ -2783,48 +2891,54 @@ var file_keelhaul_v1_request_proto_depIdxs = []int32{
 	40, // 25: keelhaul.v1.Request.audit_set:type_name -> keelhaul.v1.AuditSetRequest
 	41, // 26: keelhaul.v1.Request.audit_list:type_name -> keelhaul.v1.AuditListRequest
 	42, // 27: keelhaul.v1.Request.mirror:type_name -> keelhaul.v1.MirrorRequest
-	43, // 28: keelhaul.v1.Request.expiry_votes:type_name -> keelhaul.v1.ExpiryVotes
-	14, // 29: keelhaul.v1.Request.revocations:type_name -> keelhaul.v1.RevocationsRequest
-	16, // 30: keelhaul.v1.Request.next_manifest:type_name -> keelhaul.v1.NextManifestRequest
-	3,  // 31: keelhaul.v1.Response.header:type_name -> keelhaul.v1.Header
-	0,  // 32: keelhaul.v1.Response.error:type_name -> keelhaul.v1.Error
-	21, // 33: keelhaul.v1.Response.compacted_keys:type_name -> keelhaul.v1.KeyRange
-	3,  // 34: keelhaul.v1.Response.first_header:type_name -> keelhaul.v1.Header
-	44, // 35: keelhaul.v1.Response.range:type_name -> keelhaul.v1.RangeResponse
-	45, // 36: keelhaul.v1.Response.put:type_name -> keelhaul.v1.PutResponse
-	46, // 37: keelhaul.v1.Response.delete_range:type_name -> keelhaul.v1.DeleteRangeResponse
-	47, // 38: keelhaul.v1.Response.add:type_name -> keelhaul.v1.AddResponse
-	48, // 39: keelhaul.v1.Response.txn:type_name -> keelhaul.v1.TxnResponse
-	49, // 40: keelhaul.v1.Response.lease_renew:type_name -> keelhaul.v1.LeaseRenewResponse
-	50, // 41: keelhaul.v1.Response.lease_grant:type_name -> keelhaul.v1.LeaseGrantResponse
-	51, // 42: keelhaul.v1.Response.lease_revoke:type_name -> keelhaul.v1.LeaseRevokeResponse
-	52, // 43: keelhaul.v1.Response.lease_time_to_live:type_name -> keelhaul.v1.LeaseTimeToLiveResponse
-	53, // 44: keelhaul.v1.Response.lease_list:type_name -> keelhaul.v1.LeaseListResponse
-	54, // 45: keelhaul.v1.Response.history:type_name -> keelhaul.v1.HistoryResponse
-	55, // 46: keelhaul.v1.Response.compact:type_name -> keelhaul.v1.CompactResponse
-	7,  // 47: keelhaul.v1.Response.session_open:type_name -> keelhaul.v1.SessionOpenResponse
-	9,  // 48: keelhaul.v1.Response.session_close:type_name -> keelhaul.v1.SessionCloseResponse
-	11, // 49: keelhaul.v1.Response.status:type_name -> keelhaul.v1.StatusResponse
-	13, // 50: keelhaul.v1.Response.hash:type_name -> keelhaul.v1.HashResponse
-	19, // 51: keelhaul.v1.Response.epochs:type_name -> keelhaul.v1.EpochsResponse
-	56, // 52: keelhaul.v1.Response.backup:type_name -> keelhaul.v1.BackupResponse
-	57, // 53: keelhaul.v1.Response.restore:type_name -> keelhaul.v1.RestoreResponse
-	58, // 54: keelhaul.v1.Response.producer_list:type_name -> keelhaul.v1.ProducerListResponse
-	59, // 55: keelhaul.v1.Response.producer_retire:type_name -> keelhaul.v1.ProducerRetireResponse
-	60, // 56: keelhaul.v1.Response.audit:type_name -> keelhaul.v1.AuditResponse
-	61, // 57: keelhaul.v1.Response.audit_set:type_name -> keelhaul.v1.AuditTrails
-	61, // 58: keelhaul.v1.Response.audit_list:type_name -> keelhaul.v1.AuditTrails
-	62, // 59: keelhaul.v1.Response.mirror:type_name -> keelhaul.v1.MirrorResponse
-	15, // 60: keelhaul.v1.Response.revocations:type_name -> keelhaul.v1.RevocationsResponse
-	17, // 61: keelhaul.v1.Response.next_manifest:type_name -> keelhaul.v1.NextManifestResponse
-	20, // 62: keelhaul.v1.EpochsResponse.epochs:type_name -> keelhaul.v1.Epoch
-	21, // 63: keelhaul.v1.Epoch.lost_keys:type_name -> keelhaul.v1.KeyRange
-	63, // 64: keelhaul.v1.Epoch.restore:type_name -> keelhaul.v1.Restore
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	43, // 28: keelhaul.v1.Request.acquire:type_name -> keelhaul.v1.AcquireRequest
+	44, // 29: keelhaul.v1.Request.release:type_name -> keelhaul.v1.ReleaseRequest
+	45, // 30: keelhaul.v1.Request.leader:type_name -> keelhaul.v1.LeaderRequest
+	46, // 31: keelhaul.v1.Request.expiry_votes:type_name -> keelhaul.v1.ExpiryVotes
+	14, // 32: keelhaul.v1.Request.revocations:type_name -> keelhaul.v1.RevocationsRequest
+	16, // 33: keelhaul.v1.Request.next_manifest:type_name -> keelhaul.v1.NextManifestRequest
+	3,  // 34: keelhaul.v1.Response.header:type_name -> keelhaul.v1.Header
+	0,  // 35: keelhaul.v1.Response.error:type_name -> keelhaul.v1.Error
+	21, // 36: keelhaul.v1.Response.compacted_keys:type_name -> keelhaul.v1.KeyRange
+	3,  // 37: keelhaul.v1.Response.first_header:type_name -> keelhaul.v1.Header
+	47, // 38: keelhaul.v1.Response.range:type_name -> keelhaul.v1.RangeResponse
+	48, // 39: keelhaul.v1.Response.put:type_name -> keelhaul.v1.PutResponse
+	49, // 40: keelhaul.v1.Response.delete_range:type_name -> keelhaul.v1.DeleteRangeResponse
+	50, // 41: keelhaul.v1.Response.add:type_name -> keelhaul.v1.AddResponse
+	51, // 42: keelhaul.v1.Response.txn:type_name -> keelhaul.v1.TxnResponse
+	52, // 43: keelhaul.v1.Response.lease_renew:type_name -> keelhaul.v1.LeaseRenewResponse
+	53, // 44: keelhaul.v1.Response.lease_grant:type_name -> keelhaul.v1.LeaseGrantResponse
+	54, // 45: keelhaul.v1.Response.lease_revoke:type_name -> keelhaul.v1.LeaseRevokeResponse
+	55, // 46: keelhaul.v1.Response.lease_time_to_live:type_name -> keelhaul.v1.LeaseTimeToLiveResponse
+	56, // 47: keelhaul.v1.Response.lease_list:type_name -> keelhaul.v1.LeaseListResponse
+	57, // 48: keelhaul.v1.Response.history:type_name -> keelhaul.v1.HistoryResponse
+	58, // 49: keelhaul.v1.Response.compact:type_name -> keelhaul.v1.CompactResponse
+	7,  // 50: keelhaul.v1.Response.session_open:type_name -> keelhaul.v1.SessionOpenResponse
+	9,  // 51: keelhaul.v1.Response.session_close:type_name -> keelhaul.v1.SessionCloseResponse
+	11, // 52: keelhaul.v1.Response.status:type_name -> keelhaul.v1.StatusResponse
+	13, // 53: keelhaul.v1.Response.hash:type_name -> keelhaul.v1.HashResponse
+	19, // 54: keelhaul.v1.Response.epochs:type_name -> keelhaul.v1.EpochsResponse
+	59, // 55: keelhaul.v1.Response.backup:type_name -> keelhaul.v1.BackupResponse
+	60, // 56: keelhaul.v1.Response.restore:type_name -> keelhaul.v1.RestoreResponse
+	61, // 57: keelhaul.v1.Response.producer_list:type_name -> keelhaul.v1.ProducerListResponse
+	62, // 58: keelhaul.v1.Response.producer_retire:type_name -> keelhaul.v1.ProducerRetireResponse
+	63, // 59: keelhaul.v1.Response.audit:type_name -> keelhaul.v1.AuditResponse
+	64, // 60: keelhaul.v1.Response.audit_set:type_name -> keelhaul.v1.AuditTrails
+	64, // 61: keelhaul.v1.Response.audit_list:type_name -> keelhaul.v1.AuditTrails
+	65, // 62: keelhaul.v1.Response.mirror:type_name -> keelhaul.v1.MirrorResponse
+	66, // 63: keelhaul.v1.Response.acquire:type_name -> keelhaul.v1.AcquireResponse
+	67, // 64: keelhaul.v1.Response.release:type_name -> keelhaul.v1.ReleaseResponse
+	68, // 65: keelhaul.v1.Response.leader:type_name -> keelhaul.v1.LeaderResponse
+	15, // 66: keelhaul.v1.Response.revocations:type_name -> keelhaul.v1.RevocationsResponse
+	17, // 67: keelhaul.v1.Response.next_manifest:type_name -> keelhaul.v1.NextManifestResponse
+	20, // 68: keelhaul.v1.EpochsResponse.epochs:type_name -> keelhaul.v1.Epoch
+	21, // 69: keelhaul.v1.Epoch.lost_keys:type_name -> keelhaul.v1.KeyRange
+	69, // 70: keelhaul.v1.Epoch.restore:type_name -> keelhaul.v1.Restore
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_keelhaul_v1_request_proto_init() }
@@ -2836,6 +2950,7 @@ func file_keelhaul_v1_request_proto_init() {
 	file_keelhaul_v1_backup_proto_init()
 	file_keelhaul_v1_keys_proto_init()
 	file_keelhaul_v1_leases_proto_init()
+	file_keelhaul_v1_locks_proto_init()
 	file_keelhaul_v1_mirror_proto_init()
 	file_keelhaul_v1_producers_proto_init()
 	file_keelhaul_v1_request_proto_msgTypes[0].OneofWrappers = []any{
@@ -2864,6 +2979,9 @@ func file_keelhaul_v1_request_proto_init() {
 		(*Request_AuditSet)(nil),
 		(*Request_AuditList)(nil),
 		(*Request_Mirror)(nil),
+		(*Request_Acquire)(nil),
+		(*Request_Release)(nil),
+		(*Request_Leader)(nil),
 		(*Request_ExpiryVotes)(nil),
 		(*Request_Revocations)(nil),
 		(*Request_NextManifest)(nil),
@@ -2894,6 +3012,9 @@ func file_keelhaul_v1_request_proto_init() {
 		(*Response_AuditSet)(nil),
 		(*Response_AuditList)(nil),
 		(*Response_Mirror)(nil),
+		(*Response_Acquire)(nil),
+		(*Response_Release)(nil),
+		(*Response_Leader)(nil),
 		(*Response_Revocations)(nil),
 		(*Response_NextManifest)(nil),
 	}

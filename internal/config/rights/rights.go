@@ -78,6 +78,12 @@ func (id *Identity) Allows(r *pb.Request) bool {
 		return id.mayWrite(op.DeleteRange.GetKey(), op.DeleteRange.GetRangeEnd())
 	case *pb.Request_Txn:
 		return id.allowsTxn(op.Txn)
+	case *pb.Request_Acquire:
+		return id.allowsAcquire(op.Acquire)
+	case *pb.Request_Release:
+		return id.mayWrite(op.Release.GetKey(), nil)
+	case *pb.Request_Leader:
+		return id.mayReadQueue(op.Leader.GetName())
 	case *pb.Request_LeaseGrant:
 		// A client that chose the ID could take that of a lapsed lease, whose old holder
 		// would then go on renewing it and never learn that its locks were lost.
@@ -89,6 +95,17 @@ func (id *Identity) Allows(r *pb.Request) bool {
 		return len(id.Read)+len(id.Write) > 0
 	}
 	return false
+}
+
+func (id *Identity) allowsAcquire(r *pb.AcquireRequest) bool {
+	hidden := func(read *pb.RangeRequest) bool { return !id.MayRead(read.GetKey(), read.GetRangeEnd()) }
+	mayUse := id.mayWrite(r.Stem(), nil) || r.GetStep() == pb.AcquireStep_ACQUIRE_STEP_LOOK && id.MayRead(r.Stem(), nil)
+	return mayUse && (r.MayBePlain() || id.mayReadQueue(r.GetName())) && !slices.ContainsFunc(r.Reads(), hidden)
+}
+
+func (id *Identity) mayReadQueue(name []byte) bool {
+	queue := pb.QueueFront(name)
+	return id.MayRead(queue.Key, queue.RangeEnd)
 }
 
 func (id *Identity) allowsTxn(txn *pb.TxnRequest) bool {

@@ -61,8 +61,8 @@ func TestWhatEachKindOfRequestNeeds(t *testing.T) {
 		return names
 	}
 	// A transaction is empty here, and so touches nothing.
-	const reader = "[range txn lease_renew lease_revoke lease_time_to_live lease_list history session_open session_close status epochs backup producer_list audit mirror]"
-	const writer = "[range put delete_range add txn lease_renew lease_grant lease_revoke lease_time_to_live lease_list history session_open session_close status epochs backup producer_list producer_retire audit mirror]"
+	const reader = "[range txn lease_renew lease_revoke lease_time_to_live lease_list history session_open session_close status epochs backup producer_list audit mirror leader]"
+	const writer = "[range put delete_range add txn lease_renew lease_grant lease_revoke lease_time_to_live lease_list history session_open session_close status epochs backup producer_list producer_retire audit mirror acquire release leader]"
 	for want, id := range map[string]Identity{"[txn status]": {}, reader: {Read: []string{""}}, writer: {Write: []string{""}}} {
 		if got := fmt.Sprint(allowed(id)); got != want {
 			t.Errorf("%+v may make %s", id, got)

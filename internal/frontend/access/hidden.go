@@ -33,7 +33,7 @@ func leasesOf(r *pb.Request) (ids []int64) {
 			visit(op.GetTxn())
 		}
 	}
-	for _, id := range [...]int64{r.GetPut().GetLease(), r.GetLeaseRenew().GetId(), r.GetLeaseRevoke().GetId(), r.GetLeaseTimeToLive().GetId()} {
+	for _, id := range [...]int64{r.GetPut().GetLease(), r.GetAcquire().GetLease(), r.GetLeaseRenew().GetId(), r.GetLeaseRevoke().GetId(), r.GetLeaseTimeToLive().GetId()} {
 		note(id)
 	}
 	visit(r.GetTxn())

@@ -21,7 +21,7 @@ const (
 	maxTxnParts = 1 << 14
 )
 
-// Field numbers in Request, TxnRequest and Op. A fuzz test holds them to the
+// Field numbers in Request, TxnRequest, Op and AcquireRequest. A fuzz test holds them to the
 // generated decoder.
 const (
 	requestSession        = 1
@@ -46,10 +46,14 @@ const (
 	requestAuditList      = 38
 	requestForReserve     = 50
 	requestMirror         = 52
+	requestAcquire        = 53
+	requestRelease        = 54
+	requestLeader         = 55
 
 	txnSuccess, txnFailure = 2, 3
 	txnLong, txnTerse      = 4, 5
 	opRange, opTxn         = 1, 4
+	acquireStep            = 6
 )
 
 // Inspect decides whether a client may make a request, and whether it can skip
@@ -100,9 +104,11 @@ func (s *skim) request(message []byte) {
 		case requestSession, requestProducer, requestForReserve:
 			return
 		case requestRange, requestTimeToLive, requestLeaseList, requestHistory, requestStatus, requestHash, requestEpochs, requestBackup, requestProducerList,
-			requestAudit, requestAuditList, requestMirror:
-		case requestProducerRetire, requestAuditSet:
+			requestAudit, requestAuditList, requestMirror, requestLeader:
+		case requestProducerRetire, requestAuditSet, requestRelease:
 			s.writes = true
+		case requestAcquire:
+			s.acquire(value)
 		case requestLeaseRenew:
 			s.writes, s.renews = true, true
 		case requestRestore:
@@ -139,6 +145,22 @@ func (s *skim) txn(message []byte, depth int) {
 			}
 		})
 	})
+}
+
+func (s *skim) acquire(message []byte) {
+	var step uint64
+	for len(message) > 0 && s.code == pb.Error_ERROR_NONE {
+		number, kind, size := protowire.ConsumeField(message)
+		if s.parts++; size < 0 || kind == protowire.StartGroupType || s.parts > maxTxnParts {
+			s.code = pb.Error_ERROR_MALFORMED
+			return
+		} else if number == acquireStep {
+			_, _, tagSize := protowire.ConsumeTag(message)
+			step, _ = protowire.ConsumeVarint(message[tagSize:])
+		}
+		message = message[size:]
+	}
+	s.writes = s.writes || pb.AcquireStep(step) != pb.AcquireStep_ACQUIRE_STEP_LOOK
 }
 
 // fields visits a message whose fields are all messages, as these three are, but for a transaction's flags.

@@ -109,7 +109,11 @@ func (a Author) OpenWrite(request []byte) (*pb.Request, []byte) {
 		if !OnlyNotes(r.GetPut()) {
 			return r, wrapped
 		}
-	case *pb.Request_DeleteRange, *pb.Request_Add, *pb.Request_Txn, *pb.Request_LeaseGrant, *pb.Request_LeaseRevoke:
+	case *pb.Request_Acquire:
+		if lock := r.GetAcquire(); lock.Token == 0 && lock.Step == pb.AcquireStep_ACQUIRE_STEP_ASK { // which puts its key
+			return r, wrapped
+		}
+	case *pb.Request_DeleteRange, *pb.Request_Release, *pb.Request_Add, *pb.Request_Txn, *pb.Request_LeaseGrant, *pb.Request_LeaseRevoke:
 		return r, wrapped
 	}
 	return nil, nil

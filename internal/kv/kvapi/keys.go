@@ -18,6 +18,13 @@ func EachKey(r *pb.Request, visit func(key, end []byte)) {
 		}
 	}
 	named(r.GetRange().GetKey(), nil)
+	named(r.GetRelease().GetKey(), nil)
+	if lock := r.GetAcquire(); lock.MayBePlain() {
+		named(lock.Key(), nil)
+	} else if lock != nil {
+		queue := pb.QueueFront(lock.Name)
+		named(queue.Key, queue.RangeEnd)
+	}
 	eachKeyOf(r, named)
 }
 

@@ -14,8 +14,10 @@ func ReadOnly(r *pb.Request) bool {
 	switch op := r.Op.(type) {
 	case *pb.Request_Range, *pb.Request_History, *pb.Request_Status, *pb.Request_Hash,
 		*pb.Request_Epochs, *pb.Request_LeaseTimeToLive, *pb.Request_LeaseList, *pb.Request_Backup, *pb.Request_ProducerList,
-		*pb.Request_Audit, *pb.Request_AuditList, *pb.Request_Mirror:
+		*pb.Request_Audit, *pb.Request_AuditList, *pb.Request_Mirror, *pb.Request_Leader:
 		return true
+	case *pb.Request_Acquire:
+		return op.Acquire.GetStep() == pb.AcquireStep_ACQUIRE_STEP_LOOK
 	case *pb.Request_Txn:
 		return !writes(op.Txn)
 	case *pb.Request_NextManifest:
@@ -58,6 +60,10 @@ func ValidateAtSize(r *pb.Request, size int) error {
 		code = validateWrittenKey(op.Add.GetKey())
 	case *pb.Request_Txn:
 		code = validateTxn(op.Txn)
+	case *pb.Request_Acquire:
+		code = validateAcquire(op.Acquire)
+	case *pb.Request_Release:
+		code = validateKey(op.Release.GetKey())
 	case *pb.Request_LeaseGrant:
 		code = unless(op.LeaseGrant.GetTtl() <= MaxTTL, pb.Error_ERROR_LEASE_TTL_TOO_LARGE)
 	case *pb.Request_Restore:

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/base/format"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/kv"
@@ -97,6 +98,7 @@ func (b *Backend) open(r kv.Reset, unsealed uint64) (epoch uint64) {
 	b.applying.Lock()
 	defer b.applying.Unlock()
 	r.Epoch, r.Index, r.Horizon, r.Kept = b.machine.Epoch()+1, b.machine.Index()+1000, horizon, b.machine.Index()-unsealed
+	r.Rules = format.Current
 	outcome := b.machine.Reset(r)
 	b.tell(outcome.Changes)
 	return outcome.Epoch
