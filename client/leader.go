@@ -7,7 +7,6 @@ import (
 	"iter"
 	"time"
 
-	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/leads"
 )
 
@@ -29,16 +28,14 @@ func (c *Client) Leader(ctx context.Context, name string) (Leader, error) {
 
 // leader also returns how soon to ask again, if the answer can change while no key does.
 func (c *Client) leader(ctx context.Context, name string) (Leader, time.Duration, error) {
-	front, err := c.Ask(ctx, &pb.Request{Op: &pb.Request_Range{Range: leads.Front([]byte(name))}})
+	response, err := c.Ask(ctx, leads.Leader([]byte(name)))
 	if err != nil {
 		return Leader{}, 0, err
 	}
-	ask := leads.Ask(func(compose func() *pb.Request) (*pb.Response, error) { return c.Ask(ctx, compose()) })
-	pause, err := ask.Until([]byte(name), front, false)
-	if holder := leads.Holder([]byte(name), front); holder != nil && pause == 0 && err == nil {
-		return Leader{true, holder.Value, uint64(holder.CreateRevision), stampOf(front)}, 0, nil
+	if holder := leads.Holder([]byte(name), response); holder != nil {
+		return Leader{true, holder.Value, uint64(holder.CreateRevision), stampOf(response)}, 0, nil
 	}
-	return Leader{Stamp: stampOf(front)}, pause, err
+	return Leader{Stamp: stampOf(response)}, leads.Pause(response), nil
 }
 
 // WatchLeader yields who holds a lock: at once, and after each change, through any outage. It skips a holder

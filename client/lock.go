@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"time"
 
@@ -24,7 +25,7 @@ type LockOptions struct {
 
 // Lock is a lock that is held. Waiters get it in the order in which they came.
 // After an epoch that may have lost writes, they go to the back of the queue once,
-// and nobody joins an empty queue before its [LockOptions.Grace] is over.
+// and nobody gets it before its [LockOptions.Grace] is over.
 //
 // Each holder and waiter has a key under name + "/", as with etcd's locks, which
 // these exclude.
@@ -36,8 +37,6 @@ type Lock struct {
 	token  uint64
 	// rivals is the queue, or the part of it between two markers that has the key.
 	rivals Span
-	// settledIn is the latest epoch in which its wait was found to be over, which its key then says too.
-	settledIn uint64
 }
 
 // Lock waits for a lock. The context covers only the wait.
@@ -45,7 +44,7 @@ func (c *Client) Lock(ctx context.Context, name string, options LockOptions) (*L
 	return c.lock(ctx, name, options, true)
 }
 
-// TryLock is Lock, but fails with [ErrLocked] rather than wait for a holder. It
+// TryLock is Lock, but fails with [ErrLocked] rather than wait for a holder or an earlier caller. It
 // does wait out [LockOptions.Grace].
 func (c *Client) TryLock(ctx context.Context, name string, options LockOptions) (*Lock, error) {
 	return c.lock(ctx, name, options, false)
@@ -144,32 +143,69 @@ func (l *Lock) acquire(ctx context.Context, value []byte, grace time.Duration, w
 	defer cancel()
 	defer context.AfterFunc(l.lease.ctx, cancel)()
 
-	if err := l.join(ctx, value, grace); err != nil {
-		return err
-	}
+	request := &pb.AcquireRequest{Name: []byte(l.name), Lease: int64(l.lease.id), Value: value, GraceMillis: (grace + time.Millisecond - 1).Milliseconds()}
 	for {
-		queue, err := l.look(ctx)
-		switch {
-		case err != nil:
+		newest, seen := l.client.newestEpoch()
+		request.KnownEpoch, request.KnownMillis = newest.Epoch, time.Since(seen).Milliseconds()
+		response, err := l.client.Ask(ctx, &pb.Request{Op: &pb.Request_Acquire{Acquire: request}})
+		if errors.Is(err, pb.Error_ERROR_SESSION_EPOCH) {
+			continue // A step may be repeated.
+		} else if err != nil {
 			return err
-		case !queue.Succeeded:
-			return errLostPlace
-		case queue.Results[0].Found() && !wait:
-			return ErrLocked
-		case queue.Results[0].Found():
-			if err := l.awaitChange(ctx, queue.Results[0].Entry().Key, queue.Stamp); err != nil {
-				return err
-			}
-		default:
-			settled, err := l.settle(ctx, queue.Stamp.Epoch, grace)
-			if err != nil {
-				return err
-			} else if settled && l.lease.guardWith(l.Held(), queue.Stamp.Epoch) {
+		}
+		place, at := response.GetAcquire(), stampOf(response)
+		if place.GetToken() != request.Token {
+			l.token, request.Token, request.Value = uint64(place.GetToken()), place.GetToken(), nil
+			l.lease.guardWith(l.queued(), at.Epoch)
+		}
+		switch verdict := place.GetVerdict(); {
+		case verdict == pb.Verdict_VERDICT_HELD:
+			if l.lease.guardWith(l.Held(), at.Epoch) {
 				go l.endOnDeletion()
 				return l.lease.Err()
 			}
+		case verdict == pb.Verdict_VERDICT_EARLY:
+			err = l.awaitGrace(ctx, place, at, wait)
+		case verdict != pb.Verdict_VERDICT_BEHIND:
+			return errLostPlace
+		case strings.HasSuffix(string(place.Ahead), markerSuffix):
+			request.Below = place.AheadToken
+			l.passMarker(string(place.Ahead))
+		case !wait:
+			return ErrLocked
+		default:
+			err = l.awaitChange(ctx, string(place.Ahead), at)
+		}
+		if err != nil {
+			return err
 		}
 	}
+}
+
+// settleInterval is about how often the group brings its time since a loss up to date.
+const settleInterval = 500 * time.Millisecond
+
+// awaitGrace waits for some of the grace, or until the client that is due next has joined the queue.
+func (l *Lock) awaitGrace(ctx context.Context, place *pb.AcquireResponse, at Stamp, wait bool) error {
+	if len(place.Ahead) > 0 && !wait {
+		return ErrLocked
+	}
+	briefly, cancel := context.WithTimeout(ctx, min(time.Duration(place.WaitMillis)*time.Millisecond, settleInterval))
+	defer cancel()
+	if len(place.Ahead) == 0 || l.client.awaitChange(briefly, Prefix(string(place.Ahead)), at, false) != nil {
+		<-briefly.Done()
+	}
+	if ctx.Err() != nil {
+		return fmt.Errorf("keelhaul: waiting out a reset that lost data: %w", ctx.Err())
+	}
+	return nil
+}
+
+// newestEpoch returns the newest stamp, and when its epoch was first seen.
+func (c *Client) newestEpoch() (Stamp, time.Time) {
+	c.mutex.Lock()
+	defer c.unlock()
+	return c.witness.newest, c.witness.epochSeen
 }
 
 const (
@@ -197,28 +233,12 @@ func (l *Lock) endOnDeletion() {
 	l.client.watchedLocks.Add(-1)
 }
 
-// look reads, if the lock's own key is still there, the key just ahead of it in the queue.
-func (l *Lock) look(ctx context.Context) (Result, error) {
-	for below := l.token; ; {
-		op := If(l.queued()).Then(List(Prefix(l.name + "/")).KeysOnly().Descending().Limit(1))
-		request := op.request()
-		ahead := request.GetTxn().Success[0].GetRange()
-		ahead.SortTarget, ahead.MaxCreateRevision = pb.SortTarget_SORT_TARGET_CREATE, int64(below-1)
-		queue, err := resultOf(l.client.Ask(ctx, request))
-		switch {
-		case err != nil || !queue.Succeeded:
-			return queue, err
-		case len(queue.Results) != 1:
-			return queue, pb.Error_ERROR_MALFORMED
-		case !strings.HasSuffix(queue.Results[0].Entry().Key, markerSuffix):
-			return queue, nil
-		}
-		marker := queue.Results[0].Entry()
-		if below = marker.Created; marker.Key < l.key {
-			l.rivals = l.rivals.After(marker.Key)
-		} else {
-			l.rivals.end = min(l.rivals.end, marker.Key)
-		}
+// passMarker leaves a marker out of the lock's fence.
+func (l *Lock) passMarker(marker string) {
+	if marker < l.key {
+		l.rivals = l.rivals.After(marker)
+	} else {
+		l.rivals.end = min(l.rivals.end, marker)
 	}
 }
 

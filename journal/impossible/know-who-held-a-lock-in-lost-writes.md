@@ -30,8 +30,8 @@ In the fourth A wins, and B's call is not answered. That is safe unless B works 
 Three cases are left by that rule:
 
 - A silent stale key may be a holder's, or one whose Unlock was lost. To delete it gives two holders in the first run, so it blocks the lock in the second.
-- For the same reason observers name it. If they named no stale key, the leader of a harmless blackout would go unnamed until it resigned.
-- A holder's call after a lost refusal is the same as a waiter's after one that arrived. To refuse every call would stop clientv3's Campaign for good, since it keeps both its key and its lease on an error.
+- For the same reason observers name it, [if it had won](../bugs/a-key-that-came-back-was-named-for-good.md). If they named no stale key, the leader of a harmless blackout would go unnamed until it resigned.
+- A holder's call after a lost refusal is the same as a waiter's after one that arrived, [unless a ping tells them apart](../bugs/a-holder-missed-its-refusal.md). To refuse every call would stop clientv3's Campaign for good, since it keeps both its key and its lease on an error.
 
 The expected failures are `TestKnownBugALockDoesNotWaitOutTheLongerTTLOfAForgottenHolder`, `TestKnownBugAStockHolderWhoseLeaseOutlivesItsKeyIsNotTold`,
-`TestKnownBugAKeyThatCameBackBlocksItsLockWhileItsLeaseLasts`, `TestKnownBugAKeyThatCameBackIsNamedBesideTheLeader` and `TestKnownBugAHolderThatMissesItsRefusalLosesTheLockUnawares`.
+`TestKnownBugAKeyThatCameBackBlocksItsLockWhileItsLeaseLasts`, `TestKnownBugAHolderWhoseReleaseWasLostIsNamed` and `TestKnownBugAHolderThatMissesItsRefusalLosesTheLockUnawares`.

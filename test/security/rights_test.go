@@ -255,6 +255,9 @@ func (s *scene) queues(t *testing.T) {
 	leader := &queuepb.ProclaimRequest{Leader: &queuepb.LeaderKey{Key: his, Rev: 2}}
 	observer := must(conn.NewStream(s.ctx, &grpc.StreamDesc{ServerStreams: true}, "/v3electionpb.Election/Observe"))
 	observer.SendMsg(&queuepb.LeaderRequest{Name: []byte("b")})
+	acquire := func(r *v1.AcquireRequest) error {
+		return s.do(s.alice, &v1.Request{Op: &v1.Request_Acquire{Acquire: r}}).Err()
+	}
 	refused(t, denied, map[string]error{
 		"lock":     conn.Invoke(s.ctx, "/v3lockpb.Lock/Lock", &queuepb.JoinRequest{Name: []byte("b"), Lease: hers}, &queuepb.LockResponse{}),
 		"unlock":   conn.Invoke(s.ctx, "/v3lockpb.Lock/Unlock", &queuepb.UnlockRequest{Key: his}, &queuepb.Done{}),
@@ -264,6 +267,10 @@ func (s *scene) queues(t *testing.T) {
 		"resign":   conn.Invoke(s.ctx, "/v3electionpb.Election/Resign", leader, &queuepb.Done{}),
 		"observe":  observer.RecvMsg(&queuepb.LeaderResponse{}),
 		"our lock": errorOf(s.alice.own.TryLock(s.ctx, "b/lock", client.LockOptions{})),
+		"who":      errorOf(s.alice.own.Leader(s.ctx, "b/lock")),
+		"release":  s.do(s.alice, &v1.Request{Op: &v1.Request_Release{Release: &v1.ReleaseRequest{Key: []byte("b/1")}}}).Err(),
+		"look":     acquire(&v1.AcquireRequest{Name: []byte("b"), Step: v1.AcquireStep_ACQUIRE_STEP_LOOK}),
+		"read":     acquire(&v1.AcquireRequest{Name: []byte("a"), IfNew: []*v1.RangeRequest{v1.QueueFront([]byte("b"))}}),
 	})
 	refused(t, notFound, map[string]error{
 		"lock with his lease": conn.Invoke(s.ctx, "/v3lockpb.Lock/Lock", &queuepb.JoinRequest{Name: []byte("a"), Lease: int64(s.lease)}, &queuepb.LockResponse{}),

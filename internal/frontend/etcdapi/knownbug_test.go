@@ -106,22 +106,22 @@ func TestKnownBugALockDoesNotWaitOutTheLongerTTLOfAForgottenHolder(t *testing.T)
 	})
 }
 
-// The epoch may have lost the deletions of the first two keys. The third then leads.
-func TestKnownBugAKeyThatCameBackIsNamedBesideTheLeader(t *testing.T) {
+// The epoch may have lost that release, and the win of the next key.
+func TestKnownBugAHolderWhoseReleaseWasLostIsNamed(t *testing.T) {
 	play(t, func(s *scene) {
-		key, returned := s.hold(1), s.briefLease()
-		must(s.Txn(s.Context(), recipe(returned, true)))
+		released := s.briefLease()
+		s.hold(released)
 		must(s.Txn(s.Context(), recipe(s.briefLease(), true)))
 		s.group.NewEpoch(true)
-		s.unlockKey(key)
 		var wrong error
-		if s.askLeader()[0].Lease == returned {
-			wrong = errors.New("a key that has not won is named")
+		if s.askLeader()[0].Lease == released {
+			wrong = errors.New("a key that no longer leads is named")
 		}
 		knownbug.Shows(s, wrong)
 	})
 }
 
+// Without a ping, as in JSON or behind a proxy, a refusal counts as heard.
 func TestKnownBugAHolderThatMissesItsRefusalLosesTheLockUnawares(t *testing.T) {
 	play(t, func(s *scene) {
 		lease := s.briefLease()

@@ -90,7 +90,7 @@ func (s *Service) transact(ctx context.Context, request *v1.Request, translate f
 			return nil, errProducerInRecipe
 		}
 		keep(ctx, request, translate)
-		response, err := s.queues().JoinByRecipe(ctx, request, p)
+		response, err := s.queues().JoinByRecipe(ctx, p)
 		return response, s.worded(ctx, err)
 	}
 	return s.relay(ctx, translate)

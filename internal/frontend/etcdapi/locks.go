@@ -10,6 +10,7 @@ import (
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/base/leads"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/etcdapi/queuepb"
 	"github.com/keelhaul/keelhaul/internal/frontend/queue"
@@ -83,15 +84,13 @@ func (s *Service) resign(ctx context.Context, r *queuepb.ProclaimRequest) (*queu
 }
 
 func (s *Service) leader(ctx context.Context, r *queuepb.LeaderRequest) (*queuepb.LeaderResponse, error) {
-	response, err := s.frontAt(ctx, r.Name, 0)
-	if err != nil {
-		return nil, err
-	}
-	pause, err := s.queues().UntilLeads(ctx, r.Name, response, false)
-	if pause > 0 || len(response.GetRange().GetKvs()) == 0 {
+	response, err := s.relay(ctx, func() *v1.Request { return leads.Leader(r.Name) })
+	if err == nil && response.GetLeader().GetFirst() == nil {
 		return nil, errNoLeader
 	}
-	return s.showLeader(ctx, response, s.worded(ctx, err))
+	return shown(ctx, err, func() *queuepb.LeaderResponse {
+		return &queuepb.LeaderResponse{Header: s.queueHeader(response), Kv: response.GetLeader().First}
+	})
 }
 
 func (s *Service) frontAt(ctx context.Context, name []byte, revision int64) (*v1.Response, error) {

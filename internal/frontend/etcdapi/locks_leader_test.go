@@ -192,3 +192,27 @@ func TestACandidateThatWithdrewDuringTheGraceIsNotNamedAfterwards(t *testing.T) 
 		})
 	}
 }
+
+// The epoch may have lost the deletions of the first two keys. The third then leads.
+func TestAKeyThatCameBackAndMovedUpIsNeverNamed(t *testing.T) {
+	playEntrances(t, func(s *scene, enter func(int64) *contender, lose func()) {
+		key, returned, next := s.hold(1), s.briefLease(), s.briefLease()
+		must(s.Txn(s.Context(), recipe(returned, true)))
+		lose()
+		s.unlockKey(key)
+		enter(next)
+		time.Sleep(3 * briefTTL)
+		observer := s.watchElection()
+		if named, err := s.leader(s.Context(), &queuepb.LeaderRequest{Name: []byte("x")}); err != errNoLeader || observer.hears() != nil {
+			s.Errorf("an observer names it, or Leader gives %v, %v", named, err)
+		}
+		time.AfterFunc(time.Second, func() { must(s.LeaseRevoke(s.Context(), &pb.LeaseRevokeRequest{ID: returned})) })
+		if named := s.askLeader(); named[0].Lease != next {
+			s.Error("a read names", named)
+		}
+		time.Sleep(time.Second)
+		if err := observer.hears(fmt.Sprintf("%s=", s.holder(0).Key)); err != nil {
+			s.Error(err)
+		}
+	})
+}

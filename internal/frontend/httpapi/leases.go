@@ -94,20 +94,15 @@ func leader(c *call) (members, error) {
 	if err != nil {
 		return nil, err
 	}
-	front, err := access.Do(c.ctx, &c.group, func() *pb.Request { return rangeOf(queue.Front(*name)) })
+	response, err := access.Do(c.ctx, &c.group, func() *pb.Request { return leads.Leader(*name) })
 	if err != nil {
 		return nil, err
 	}
-	seal := c.group.seal
-	pause, err := c.queues().UntilLeads(c.ctx, *name, front, false)
-	if err != nil {
-		return nil, err
-	}
-	c.header, c.group.seal, c.size = front.Header, seal, front.SizeVT()
+	c.header, c.size = response.Header, response.SizeVT()
 	return func(o object) object {
-		holder := leads.Holder(*name, front)
-		if holder == nil || pause > 0 {
-			return o.flag("found", false).flag("settling", pause > 0)
+		holder := leads.Holder(*name, response)
+		if holder == nil {
+			return o.flag("found", false).flag("settling", leads.Pause(response) > 0)
 		}
 		return o.flag("found", true).bytes("value", holder.Value).number("token", holder.CreateRevision)
 	}, nil

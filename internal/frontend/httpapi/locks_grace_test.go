@@ -1,12 +1,10 @@
 package httpapi
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 )
 
@@ -60,14 +58,23 @@ func TestAClientThatPollsKeepsItsPlaceBehindAnotherKeyDuringTheGrace(t *testing.
 	})
 }
 
-func TestKnownBugThoseWhoFindAQueueEmptyDuringTheGraceHaveNoOrder(t *testing.T) {
+func TestThoseWhoFindAQueueEmptyDuringTheGraceKeepTheirOrder(t *testing.T) {
+	play(t, func(s *scene) {
+		if s.group.RollCall(0); s.overtaken(func() {}) {
+			s.Error("a later caller got the lock first")
+		}
+	})
+}
+
+func TestAClientThatUnlocksDuringTheGraceHoldsNobodyUp(t *testing.T) {
 	play(t, func(s *scene) {
 		s.group.RollCall(0)
-		var wrong error
-		if s.overtaken(func() {}) {
-			wrong = errors.New("a later caller got the lock first")
-		}
-		knownbug.Shows(s, wrong)
+		first, second := s.lease(10), s.lease(10)
+		s.postf("lock", lockBody, first, 0).has(`"held":false`)
+		s.postf("lock", lockBody, second, 0).has(`"held":false`)
+		s.postf("unlock", `{"name":"l","lease":%q}`, first).has("200 ")
+		s.keep(12*time.Second, first, second)
+		s.postf("lock", lockBody, second, 0).has(`"held":true`)
 	})
 }
 
@@ -84,23 +91,12 @@ func (s *scene) stepsToWin() (steps int) {
 	return steps
 }
 
-func TestAPollThatWinsAfterALossTakesFourSteps(t *testing.T) {
+// A hold counts from when its poll was sent, so on a far link each step shortens it.
+func TestAPollThatWinsAfterALossTakesOneStep(t *testing.T) {
 	play(t, func(s *scene) {
-		if steps := s.stepsToWin(); steps > 4 {
+		if steps := s.stepsToWin(); steps > 1 {
 			s.Error("it took", steps)
 		}
-	})
-}
-
-// The hold counts from when the poll was sent, and the first renewal under it takes two steps.
-func TestKnownBugALockWithAShortTTLIsSpentOnArrivalBehindAFarGateway(t *testing.T) {
-	play(t, func(s *scene) {
-		const roundTrip, ttl = 600 * time.Millisecond, 3 * time.Second
-		var wrong error
-		if took := time.Duration(s.stepsToWin()+2) * roundTrip; took > ttl {
-			wrong = errors.New("the hold has lapsed before its first renewal is answered")
-		}
-		knownbug.Shows(s, wrong)
 	})
 }
 

@@ -31,7 +31,7 @@ func (q Queues) AwaitLeader(ctx context.Context, r *v1.RangeRequest, mayBePlain 
 			return response, err
 		}
 		access.MayLast(ctx)
-		if err := p.pause(ctx, left); err != nil {
+		if err := pause(ctx, left); err != nil {
 			return nil, err
 		}
 	}

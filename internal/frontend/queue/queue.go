@@ -1,5 +1,7 @@
 // Package queue runs locks and elections for the clients that leave them to the replica. Both are a queue:
 // the keys under NAME/, in the order of their creation. clientv3's recipes have the same queue, so the two can meet.
+//
+// The state machine decides who holds a lock: see api/keelhaul/v1/locks.proto. This package recognizes the recipes, and waits.
 package queue
 
 import (
@@ -35,11 +37,6 @@ func passing(err error) bool {
 // Fenced runs an operation only if a key exists, and was created at a revision.
 func Fenced(key []byte, created int64, then ...*v1.Op) *v1.Request {
 	return &v1.Request{Op: &v1.Request_Txn{Txn: &v1.TxnRequest{Compare: []*v1.Compare{createdAt(key, created)}, Success: then}}}
-}
-
-// when runs an operation only if a place is still there.
-func (q Queues) when(ctx context.Context, p *Place, then func() *v1.Op) (*v1.Response, error) {
-	return q.do(ctx, func() *v1.Request { return Fenced(p.key(), p.revision, then()) })
 }
 
 // Front reads the first key of a queue.

@@ -1,0 +1,112 @@
+package etcdapi
+
+import (
+	"context"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/concurrency"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend/backendtest"
+	"github.com/keelhaul/keelhaul/internal/frontend/queue"
+)
+
+// These tests are of clients to which the replica's bytes come late.
+
+// A deafSocket hands on nothing that it reads while its mutex is held.
+type deafSocket struct {
+	net.Conn
+	deaf *sync.RWMutex
+}
+
+func (d deafSocket) Read(data []byte) (int, error) {
+	n, err := d.Conn.Read(data)
+	d.deaf.RLock()
+	defer d.deaf.RUnlock()
+	return n, err
+}
+
+func deafClient(t *testing.T, b *backendtest.Backend) (*clientv3.Client, *sync.RWMutex) {
+	deaf := new(sync.RWMutex)
+	dial := grpc.WithContextDialer(func(_ context.Context, address string) (net.Conn, error) {
+		conn, err := net.Dial("tcp", address)
+		return deafSocket{conn, deaf}, err
+	})
+	client := must(clientv3.New(clientv3.Config{Endpoints: []string{serve(t, b, nil)}, DialOptions: []grpc.DialOption{dial}}))
+	t.Cleanup(func() { client.Close() })
+	return client, deaf
+}
+
+func TestAnUnlockOnTheConnectionOfItsLockNeedsNoPing(t *testing.T) {
+	b := newBackend(t)
+	ctx, other := stockClient(t, b)
+	client, deaf := deafClient(t, b)
+	mutex := concurrency.NewMutex(session(t, client), "x")
+	must(0, mutex.Lock(ctx))
+	deaf.Lock()
+	defer deaf.Unlock()
+	go mutex.Unlock(ctx)
+	must(0, concurrency.NewMutex(session(t, other), "x").Lock(ctx))
+}
+
+func TestAMutexWithAShortLeaseIDIsSparedALateDelete(t *testing.T) {
+	play(t, func(s *scene) {
+		key, late := s.enterByMutex(1).won.Leader.Key, &delayer{Backend: s.group}
+		s.backend = late
+		for range 2 {
+			_, _ = s.DeleteRange(s.Context(), &pb.DeleteRangeRequest{Key: key})
+		}
+		s.expectQueue(0)
+		s.enterByMutex(1)
+		if late.apply(); s.enterLock(2).holds() {
+			s.Error("the lock has two holders")
+		}
+	})
+}
+
+// noteOfFirst is that of the first key of the queue "x".
+func noteOfFirst(b *backendtest.Backend) int64 {
+	front := queue.Front([]byte("x"))
+	front.QueuedAt = true
+	return must(backend.Ask(context.Background(), b, &v1.Request{Op: &v1.Request_Range{Range: front}})).GetRange().Kvs[0].QueuedAt
+}
+
+func TestAHolderThatMissesItsRefusalIsRefusedAgain(t *testing.T) {
+	t.Parallel()
+	b := newBackend(t)
+	ctx, other := stockClient(t, b)
+	client, deaf := deafClient(t, b)
+	mutex := concurrency.NewMutex(session(t, client), "x")
+	must(0, mutex.Lock(ctx))
+	held := noteOfFirst(b)
+	b.RollCall(0)
+	passGrace(ctx, other, b)
+
+	deaf.Lock()
+	missed, giveUp := context.WithCancel(ctx)
+	go func() {
+		defer giveUp()
+		for noteOfFirst(b) == held {
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(100 * time.Millisecond)
+	}()
+	err := mutex.Lock(missed)
+	time.Sleep(100 * time.Millisecond) // in which its cancellation leaves
+	if deaf.Unlock(); missed.Err() == nil {
+		t.Fatal("it did not miss", err)
+	}
+	if err := mutex.Lock(ctx); status.Code(err) != codes.FailedPrecondition {
+		t.Fatal("its next call got", err)
+	}
+	must(0, mutex.Lock(ctx))
+}

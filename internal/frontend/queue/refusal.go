@@ -1,0 +1,63 @@
+package queue
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
+)
+
+// ErrStale refuses a call by a key from before a loss. Once its client has heard that, its next call sends the key to the back.
+var ErrStale = errors.New("an epoch may have lost writes since this key joined its queue, so another client may hold this lock: " +
+	"stop using it, and ask again to join the back of its queue")
+
+// A receipter is a transport that can tell whether a call's end has reached its client.
+type receipter interface {
+	// OnReceipt calls a function, on a goroutine of its own, once the client has had the end of a call that it had not given up.
+	OnReceipt(func())
+}
+
+// receiptWait is how long a call allows for the receipt of an earlier refusal, which the call may have overtaken.
+const receiptWait = 2 * time.Second
+
+// refuse returns ErrStale, and tells the group once the client has heard. Without receipts that must be taken on trust.
+func (q Queues) refuse(ctx context.Context, p *Place, loss int64) error {
+	heard := func(ctx context.Context) {
+		if p.sound() { // If this fails, the client is only refused again.
+			_, _ = q.do(ctx, func() *v1.Request {
+				request := p.request(v1.AcquireStep_ACQUIRE_STEP_HEARD)
+				request.GetAcquire().Loss = loss
+				return request
+			})
+		}
+	}
+	address := access.AddressOf(ctx)
+	if transport, ok := address.Transport.(receipter); ok {
+		transport.OnReceipt(func() {
+			heard((&access.Address{Addr: address.Addr, Caller: address.Caller}).Context(context.Background()))
+		})
+	} else {
+		heard(ctx)
+	}
+	return ErrStale
+}
+
+// allowForReceipt asks again while an earlier refusal may be about to count as heard.
+func (q Queues) allowForReceipt(ctx context.Context, p *Place, response *v1.Response) (_ *v1.Response, err error) {
+	_, hasReceipts := access.AddressOf(ctx).Transport.(receipter)
+	if !hasReceipts || p.token != 0 {
+		return response, nil
+	}
+	for began := time.Now(); response.GetAcquire().GetAgain() && time.Since(began) < receiptWait; {
+		if err = pause(ctx, retryInterval); err == nil {
+			response, err = q.step(ctx, p, v1.AcquireStep_ACQUIRE_STEP_ASK)
+		}
+		if err != nil {
+			p.amend(func() { p.wrote = true })
+			return nil, err
+		}
+	}
+	return response, nil
+}
