@@ -89,3 +89,18 @@ func TestKnownBugAPathThatStuttersThrottlesABusyClient(t *testing.T) {
 		knownbug.Shows(t, wrong)
 	})
 }
+
+// The sieve knows only keys and prefixes, and the two ends of this range share none.
+func TestKnownBugAWatchOfARangeLetsOtherKeysCrossTheLink(t *testing.T) {
+	story(t, 1, func(r *rig) {
+		g, p := r.gateway(), r.replicas[0]
+		g.watch("a", "c")
+		r.busy()
+		before := p.bytes.Load()
+		var wrong error
+		if time.Sleep(5 * time.Second); p.bytes.Load()-before > 50_000 {
+			wrong = fmt.Errorf("%d bytes have crossed, and no watched key has changed", p.bytes.Load()-before)
+		}
+		knownbug.Shows(t, wrong)
+	})
+}
