@@ -220,6 +220,7 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [Each refusal has one reason, from one list](clients/each-refusal-has-one-reason.md) | About 25 rules could refuse a call, and `keelhaul_requests_total{outcome="refused"}` did not say which had. |
 | [Time the queues themselves, and refuse only while one stands](clients/refuse-only-for-a-queue.md) | The last rule judged by the whole wait, in which a slow group and a full one look the same. |
 | [A full port takes newcomers as guests, so that they can renew](clients/a-full-port-takes-guests.md) | After a power cut under 200,000 controllers, up to 281 lost their leases. |
+| [Decide locks in the state machine](clients/decide-locks-in-the-state-machine.md) | Four pieces of code judged a lock: the replica's queue, the translation of clientv3's recipes, the Go client's own queue, and the package that says who leads. |
 
 ## Security
 
