@@ -11,9 +11,9 @@ import (
 // Corruption of one connection's state could leave its calls neither answered nor refused, while the
 // replica serves all others. So each loop looks at all its connections once a second.
 //
-// Invariant: a connection's numbers are sound, its lists have every call with something to do, and each
+// Invariant: a connection's numbers and flags are sound, its lists have every call with something to do, and each
 // request is answered.
-// Restored: a look makes the lists anew. It ends a connection whose numbers are not sound, or that has owed
+// Restored: a look makes the lists anew. It ends a connection that is not sound, or that has owed
 // an answer for [Patience] looks, and the client reconnects. If a loop itself hangs, Run fails.
 const (
 	// LookInterval is the time between two looks.
@@ -95,6 +95,10 @@ func (l *loop) look() {
 		inLine[c] = true
 	}
 	for c := range l.conns {
+		if c.closed { // it would have left the map
+			c.closed, c.rests = false, 0
+			c.damaged()
+		}
 		if c.inLine = inLine[c]; c.rests > 0 && len(l.conns) > restingCrowd {
 			c.rests = min(c.rests, restingLooks) - 1
 		} else {
@@ -141,11 +145,23 @@ func (c *Call) sound() bool {
 	return c.id.sound() && c.credit.sound() && c.missing.sound() && c.window.sound()
 }
 
+// consistent holds each flag that would silence a call against what is set with it.
+func (c *Call) consistent() bool {
+	return c.closed == c.gone.Load() && c.finished == (c.handler == nil)
+}
+
+// MustEnd says that a stream has no more reason to last, so that its connection has hung if it does. It is for any goroutine.
+func (c *Call) MustEnd() { c.lasting.Store(false) }
+
+// AwaitsClient reports whether, at the last look, the call's connection waited for its client. It is for any goroutine.
+func (c *Call) AwaitsClient() bool { return c.conn.awaited.Load() }
+
 // look returns for how many looks the connection has owed an answer.
 func (c *conn) look(now time.Time) (waited int) {
-	if !c.latest.sound() || !c.window.sound() || !c.firstWindow.sound() || !c.received.sound() {
+	if !c.latest.sound() || !c.window.sound() || !c.firstWindow.sound() || !c.received.sound() || c.mute {
 		c.damaged()
 	}
+	c.paused = c.paused && c.address.Caller.Paused()
 	if len(c.calls) < c.most/8 { // a map never shrinks
 		calls := make(map[uint32]*Call, len(c.calls))
 		maps.Copy(calls, c.calls)
@@ -154,13 +170,16 @@ func (c *conn) look(now time.Time) (waited int) {
 	awaited, timed := c.held > 0, false
 	c.due, c.sending, c.gathered = dropFirst(c.due, len(c.due)), nil, false
 	for stream, call := range c.calls {
-		if !call.sound() || call.id.value() != int(stream) || call.conn != c {
+		if !call.sound() || !call.consistent() || call.id.value() != int(stream) || call.conn != c {
 			c.damaged()
 		}
 		if !call.closed && !call.deadline.IsZero() && now.After(call.deadline) {
 			call.abort(errDeadline)
 		}
-		call.due, call.listed = false, false
+		call.due, call.listed, call.queued = false, false, 0
+		for _, m := range call.outbox {
+			call.queued += m.cost()
+		}
 		call.woken.Store(false)
 		call.schedule()
 		if call.enlist(); call.pulsing && !call.finished {

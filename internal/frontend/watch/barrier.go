@@ -108,16 +108,22 @@ func (b *Broker) survey(now time.Time) (silent bool, due []*Stream) {
 		s.audit()
 		s.stir()
 	})
+	var still *Stream
 	for _, s := range b.restless {
 		s.queued, s.bulk = 0, max(s.bulk, 0)
 		for w := range s.filled {
 			s.queued += len(w.queue)
 		}
 		b.queued += s.queued
-		s.rouse()
+		if s.rouse(); s.standsStill() {
+			still = s
+		}
 		if s.reportIsDue(now) {
 			due = append(due, s)
 		}
+	}
+	if still != nil { // one at a time, since a crowd most likely waits for the processor
+		still.hangUp()
 	}
 	return silent, due
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
@@ -21,8 +22,13 @@ type courier struct {
 	round roster[Stream]
 }
 
-// A Waker is told that a stream has a parcel, or has ended. Wake must not block.
-type Waker interface{ Wake() }
+// A Waker sends a stream's parcels. Its methods must not block.
+type Waker interface {
+	// Wake is called when the stream has a parcel, or has ended.
+	Wake()
+	// AwaitsClient reports whether the client is the reason why a parcel may not move.
+	AwaitsClient() bool
+}
 
 // streamBytes is about what a stream takes, with its contexts.
 const streamBytes = 3 << 10
@@ -132,8 +138,8 @@ func (s *Stream) pack() (room bool) {
 
 // A Parcel is some responses, and how much of them has been sent. The sender must [Response.Verify] each.
 //
-// Invariant: it matches its checksum.
-// Restored: Rest fails, which ends the stream.
+// Invariant: it matches its checksum, and moves unless the client is not reading.
+// Restored: Rest fails, which ends the stream. After stillPolls without a move, the connection is ended.
 type Parcel struct {
 	// Responses may be put in another order before the first is sent.
 	Responses []Response
@@ -141,6 +147,8 @@ type Parcel struct {
 	sent, events int
 	held         int
 	checksum     uint64
+	// unmoved counts the polls since some of it was sent, or the client was awaited.
+	unmoved atomic.Uint32
 }
 
 func (p *Parcel) sum() uint64 {
@@ -171,5 +179,6 @@ func (p *Parcel) Sent(end int) {
 			p.sent, p.events = p.sent+1, 0
 		}
 		p.checksum = p.sum()
+		p.unmoved.Store(0)
 	}
 }

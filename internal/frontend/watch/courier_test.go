@@ -13,7 +13,8 @@ import (
 
 type bell chan struct{}
 
-func (b bell) Wake() { ring(b) }
+func (b bell) Wake()            { ring(b) }
+func (bell) AwaitsClient() bool { return true }
 
 // carried returns a stream of the courier's that watches the key "a", and a way to wait for its next parcel.
 func (s *fixture) carried(controller *access.Controller) (*Stream, func() *Parcel) {

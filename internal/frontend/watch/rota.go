@@ -96,7 +96,7 @@ func (s *Stream) stir() { s.broker.restless.add(s, &s.place) }
 // settle forgets the streams that have come to rest, or been closed.
 func (b *Broker) settle(now time.Time) {
 	b.restless.keep(func(s *Stream) *uint {
-		owed := len(s.filled)+len(s.behind)+len(s.parked)+len(s.wake)+len(s.notices) > 0 || s.due.Load()
+		owed := len(s.filled)+len(s.behind)+len(s.parked)+len(s.wake)+len(s.notices) > 0 || s.due.Load() || s.parcel.Load() != nil
 		if s.closed || !owed && s.debt == 0 && !s.deferred && !s.reportIsDue(now.Add(pollInterval)) {
 			return nil
 		}

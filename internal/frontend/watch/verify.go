@@ -15,6 +15,8 @@ import (
 const (
 	// wakePolls is far longer than a goroutine waits for a processor while the broker's own gets one.
 	wakePolls = 100
+	// stillPolls outlasts the time in which a loop that serves nobody ends its process.
+	stillPolls = 150
 	// summedKeyBytes bounds the cost of the checks that a search makes on its way. A watcher's own
 	// keys and the events that it is sent are checked in full.
 	summedKeyBytes = 1 << 10
@@ -74,7 +76,22 @@ func (s *Stream) rouse() {
 	if polls == 0 || len(s.wake) == 0 || !s.overslept.CompareAndSwap(polls, polls+1) {
 		return
 	}
-	if s.require(polls < wakePolls); polls%(2*wakePolls) == 0 && s.client.name != "" {
+	if s.require(polls < wakePolls); polls%(2*wakePolls) == 0 {
+		s.hangUp()
+	}
+}
+
+// standsStill counts a poll against the stream's parcel. It shares no state with the sender, so it does not matter what has stopped that.
+func (s *Stream) standsStill() bool {
+	p := s.parcel.Load()
+	if p != nil && s.waker.AwaitsClient() {
+		p.unmoved.Store(0)
+	}
+	return p != nil && p.unmoved.Add(1) > stillPolls && s.ctx.Err() == nil
+}
+
+func (s *Stream) hangUp() {
+	if s.cancel(ErrDamaged); s.client.name != "" {
 		go s.caller.Close()
 	}
 }

@@ -67,7 +67,8 @@ type encoded struct {
 // patient keeps a broadcast from holding up other calls.
 type patient struct{ call *rpc.Call }
 
-func (p patient) Wake() { p.call.WakeLater() }
+func (p patient) Wake()              { p.call.WakeLater() }
+func (p patient) AwaitsClient() bool { return p.call.AwaitsClient() }
 
 // Open returns the handler of a call. Its stream ends if the replica lags: see [watch.Stream.LeaveIfLagging].
 func Open(call *rpc.Call, broker *watch.Broker, dialect Dialect) rpc.Handler {
@@ -113,7 +114,9 @@ func (h *handler) Step() {
 	if h.call.Pulsed() && h.talker != nil && h.quiet() {
 		h.say(h.talker.SignOfLife(h.call.Buffer()))
 	}
-	if err := h.stream.Err(); err != nil && h.serving == nil && h.encoding == nil {
+	if err := h.stream.Err(); err != nil && (h.serving != nil || h.encoding != nil) {
+		h.call.MustEnd()
+	} else if err != nil {
 		if h.talker != nil {
 			h.speak()
 			h.say(h.talker.LastWords(h.call.Buffer(), err))
