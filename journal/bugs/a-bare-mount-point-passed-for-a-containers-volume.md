@@ -15,3 +15,12 @@ A container that can keep no record is still exposed: at a start it holds the sa
 **Test.** `TestWhatAReplicaWaitsFor` and `TestWithoutARecordAReplicaWaitsForWhatTheSystemIsToMount`. `TestKnownBugAVolumeThatIsOnNoRecordPassesForWiped` has what is left.
 
 **Cost.** A new disk of which only a directory is mounted counts as a missing volume, until the record is deleted.
+
+**A later attempt,** on 2027-01-10, looked for a witness other than the record, and found none that is worth its price.
+
+| idea | what is wrong with it |
+| --- | --- |
+| Write into the configuration that the path is a mount | `init` writes that on another machine, before any volume exists. The replica may not write there, and its spare copies lie on the late volume or in `keys/rN.kept`. |
+| Keep a second record beside the keys | Whatever loses `keys/rN.kept`, a fresh container or a fresh copy of the keys, loses that too. |
+| Ask the label in the run directory | Volumes are late at a boot, which empties it. |
+| With no record and no files, wait for a majority that serves | A majority whose machines were really replaced has the same bytes, and would never heal. |

@@ -1,6 +1,8 @@
 package volumes
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +14,9 @@ var unescape = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\13
 // listed stands in for a record that is lost, or names no volume. It has a place for each path
 // that lies under a mount point which the system is to mount at a boot, and has not.
 func (w *Watch) listed(found []mount) (record, error) {
+	if info, err := os.Stat(w.fstab); err == nil && info.Mode()&fs.ModeNamedPipe != 0 {
+		return nil, errors.New(w.fstab + " is a pipe") // to open it would block
+	}
 	table, err := os.ReadFile(w.fstab)
 	if err != nil && !os.IsNotExist(err) {
 		return nil, err

@@ -5,6 +5,7 @@
 //	at a path there is                                    which means         a replica that starts
 //	the directory on record, or a whole file system       wiped, or replaced  goes on
 //	its files, with a copy of the latest record           moved               goes on
+//	its files, copied before its last start or stop       a stale copy        gives [ErrHidden]
 //	anything, and the path is not the one on record       configured anew     goes on
 //	a directory that may lie under the mount on record    not mounted         gives [ErrMissing]
 //	any other mount                                       mounted over        gives [ErrHidden]
@@ -21,14 +22,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-
-	"github.com/keelhaul/keelhaul/internal/config"
 )
 
 var (
 	// ErrMissing is wrapped by the error for files that may be whole, and are out of reach.
 	ErrMissing = errors.New("its files are elsewhere")
-	// ErrHidden is the ErrMissing for files that lie below another volume, which the replica could take in their place.
+	// ErrHidden is the ErrMissing for files in whose place there is another volume, which the replica could take.
 	ErrHidden = fmt.Errorf("%w: another volume hides them", ErrMissing)
 )
 
@@ -72,6 +71,8 @@ type place struct {
 	// stands in for that. Format 6 wrote the same for files below a mount point whose volume it had given up.
 	Contested bool  `json:"GivenUp,omitempty"`
 	Only      mount `json:"Instead,omitzero"`
+	// Presumed is set if the replica had no record, and found files here while it waited for a volume. Any other files stand in for those.
+	Presumed bool `json:",omitzero"`
 }
 
 // lacks returns why a mount is not this place, and the point at which that was mounted.
@@ -103,18 +104,8 @@ type survey struct {
 	found, volumes []mount
 	now            record
 	missing        error
-}
-
-type file struct {
-	path   string
-	record record
-	intact bool
-	err    error
-}
-
-func read(path string) file {
-	found, intact, err := config.ReadRecord[record](path)
-	return file{path, found, intact, err}
+	// stint is what all three files should have.
+	stint uint64
 }
 
 // survey fails if it cannot tell what is mounted. It reads the files before the mounts, so that no
@@ -130,6 +121,7 @@ func (w *Watch) survey() (*survey, error) {
 		return nil, w.unsure("it cannot read the table of mounts", err)
 	}
 	home := found[0].Point
+	s.stint = max(s.kept.stint, s.byMark.stint, s.byData.stint)
 	s.found = found[1:]
 	for i, at := range s.found {
 		// The record's own volume cannot go without it, nor a directory's without the data directory that shares it.
@@ -171,11 +163,15 @@ func (s *survey) expect(w *Watch, expected record, lastResort string) {
 			at = s.found[i]
 		}
 		point, err := was.lacks(at)
-		if err == nil || was.Path != w.paths[i] || s.moved(i, was) {
+		if err == nil || was.Path != w.paths[i] || was.Presumed && w.mayHaveLog() {
 			continue
 		}
 		cure := "mount the volume that was at %s, or if it is gone for good"
-		if err == ErrHidden {
+		if moved, stale := s.moved(i, was); moved && !stale {
+			continue
+		} else if moved {
+			err, cure = ErrHidden, "the copy at %s is from before this replica last stopped; copy the files again, or wait until a majority serves without it, or to give up what the copy lacks"
+		} else if err == ErrHidden {
 			cure = "unmount the volume at %s, or wait until a majority serves without this replica, or to give the hidden files up"
 		} else if !slices.Contains(s.kept.record, was) && mayHaveFiles(was.Path) {
 			cure = "perhaps, since it has files below %s, which is not mounted; a mount would hide them, so if they are its latest, copy them to the volume first, or else"
@@ -192,16 +188,17 @@ func (w *Watch) unsure(why string, cause error) error {
 	return &fs.PathError{Op: "open", Path: w.config.DataDir, Err: fmt.Errorf("%w: perhaps, since %s (%v)", ErrMissing, why, cause)} //nolint:errorlint // the cause is of another file
 }
 
-// moved reports whether the files of one place on record are seen to have come along to another mount.
-func (s *survey) moved(i int, was place) bool {
+// moved reports whether the files of one place on record are seen to have come along to another mount, and
+// whether the replica has started or stopped since they were copied.
+func (s *survey) moved(i int, was place) (moved, stale bool) {
 	if copies := []file{s.byMark, s.byData}; i < len(copies) {
-		return slices.Contains(copies[i].record, was) && nearest(was.Path) == was.Path
+		return slices.Contains(copies[i].record, was) && nearest(was.Path) == was.Path, copies[i].stint < s.kept.stint
 	}
 	// No copy lies on the volume of a directory within the data directory. But some file systems get another ID at a boot.
 	files, _ := os.ReadDir(was.Path)
 	to := s.now[i].Mount
 	to.FileSystem = was.Mount.FileSystem
-	return !was.Contested && to == was.Mount && len(files) > 0
+	return !was.Contested && to == was.Mount && len(files) > 0, false
 }
 
 // mayBeAnother reports whether the replica may last have run on other volumes. With no record, any sign of a volume
@@ -221,20 +218,6 @@ func (s *survey) mayBeAnother(waited bool) bool {
 		}
 	}
 	return false
-}
-
-// save writes the record first: a copy that was ahead of it would vouch for nothing. It reports whether the record holds.
-func (s *survey) save() (recorded bool, err error) {
-	recorded = slices.Equal(s.kept.record, s.now)
-	for _, f := range []file{s.kept, s.byMark, s.byData} {
-		if !f.intact || !slices.Equal(f.record, s.now) {
-			if err := config.WriteRecord(f.path, s.now); err != nil {
-				return recorded, err
-			}
-		}
-		recorded = true
-	}
-	return true, nil
 }
 
 // nearest returns a path, or else the nearest above it that exists.

@@ -259,9 +259,10 @@ func TestAReplicaDoesNotBeginWithoutARecord(t *testing.T) {
 
 func TestATableOfMountsThatCannotBeReadIsNotTakenForNoVolumes(t *testing.T) {
 	m := newMachine(t)
-	running, before := m.watch(), must(os.ReadFile(m.VolumesRecord()))
+	running := m.watch()
 	defer running.Close()
 	must(0, running.Renew())
+	before := must(os.ReadFile(m.VolumesRecord()))
 	clear(m.mounts)
 	m.tableError = syscall.EMFILE
 	if err := m.start(); !errors.Is(err, ErrMissing) || running.Renew() == nil || !bytes.Equal(must(os.ReadFile(m.VolumesRecord())), before) {
@@ -340,6 +341,28 @@ func TestFilesUnderAListedMountPointDoNotEndTheWait(t *testing.T) {
 	}
 }
 
+func TestAVolumeThatIsMountedOverFilesWhichItLacksIsNoWipedDisk(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		m := newMachine(t)
+		m.goOnWithoutVolume()
+		must(0, os.WriteFile(m.home+"/fstab", []byte("/dev/sdb "+m.disk+" ext4"), 0o600))
+		if lost {
+			must(0, os.Remove(m.VolumesRecord()))
+		}
+		if err := m.start(); !errors.Is(err, ErrMissing) {
+			t.Fatal(lost, err)
+		}
+		m.wipe()
+		m.mounts[m.disk] = "/"
+		if err := m.start(); !errors.Is(err, ErrHidden) {
+			t.Errorf("record lost: %v: it starts with %v", lost, err)
+		}
+		if m.mountAgain(); lost { // nothing says that the files below are the later ones
+			must(0, m.start())
+		}
+	}
+}
+
 func TestARecordThatCannotBeReadIsNotTakenForNone(t *testing.T) {
 	const unreadable = "/proc/self/mem" // for root too
 	if _, err := os.Stat(unreadable); err != nil {
@@ -377,15 +400,44 @@ func TestKnownBugAVolumeThatIsOnNoRecordPassesForWiped(t *testing.T) {
 	knownbug.Shows(t, wrong)
 }
 
-// Only the volume that it has left could show that the copy is behind.
-func TestKnownBugAStaleCopyPassesForFilesThatWereMoved(t *testing.T) {
-	m := newMachine(t)
-	must(0, errors.Join(os.CopyFS(m.home+"/volume", os.DirFS(m.disk)), os.WriteFile(m.DataDir+"/log/2", nil, 0o600)))
-	m.mountAgain()
-	m.mounts[m.disk] = "/copy"
-	var wrong error
-	if knownbug.Only(t, m.start(), ErrMissing.Error()) == nil {
-		wrong = errors.New("it starts without its last writes")
+func TestACopyPassesForFilesThatWereMovedOnlyIfItWasMadeSinceTheLastStop(t *testing.T) {
+	for name, c := range map[string]struct {
+		plot func(m *machine, copyFiles func())
+		want error
+	}{
+		"after the stop":  {func(_ *machine, copyFiles func()) { copyFiles() }, nil},
+		"before the stop": {func(m *machine, copyFiles func()) { w := m.watch(); must(0, w.Renew()); copyFiles(); w.Close() }, ErrHidden},
+		"before a start, and a kill": {func(m *machine, copyFiles func()) {
+			copyFiles()
+			w := m.watch()
+			must(0, w.Renew())
+			w.release()
+		}, ErrHidden},
+	} {
+		m := newMachine(t)
+		c.plot(m, func() { must(0, os.CopyFS(m.home+"/volume", os.DirFS(m.disk))) })
+		m.mountAgain()
+		m.mounts[m.disk] = "/copy"
+		if err := m.start(); !errors.Is(err, c.want) {
+			t.Error(name, err)
+		} else if err != nil { // as when a majority serves without it
+			must(0, m.watch().Take())
+			must(0, m.start())
+		}
 	}
-	knownbug.Shows(t, wrong)
+}
+
+func TestAnOldDiskInItsOwnPlaceIsNoStaleCopy(t *testing.T) {
+	m := newMachine(t)
+	must(0, errors.Join(os.CopyFS(m.home+"/volume", os.DirFS(m.disk)), m.start()))
+	m.mountAgain()
+	must(0, m.start())
+}
+
+func TestAPipeInPlaceOfTheListOfVolumesIsNamed(t *testing.T) {
+	m := newMachine(t)
+	must(0, errors.Join(os.Remove(m.VolumesRecord()), syscall.Mkfifo(m.home+"/fstab", 0o600)))
+	if err := m.start(); !errors.Is(err, ErrMissing) || !strings.Contains(err.Error(), "is a pipe") {
+		t.Error(err)
+	}
 }

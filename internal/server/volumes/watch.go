@@ -102,6 +102,7 @@ func (w *Watch) check() (*survey, error) {
 	switch {
 	case s.missing != nil:
 		w.waited = true
+		w.presume(s)
 		return s, s.missing
 	case w.contested:
 		w.replaced = other
@@ -112,6 +113,19 @@ func (w *Watch) check() (*survey, error) {
 	}
 	return s, nil
 }
+
+// presume records the files below a mount point that is awaited, so that an empty volume does not pass for their wipe.
+func (w *Watch) presume(s *survey) {
+	if _, err := os.Lstat(s.kept.path); os.IsNotExist(err) && w.mayHaveLog() {
+		presumed := slices.Clone(s.now)
+		for i := range presumed {
+			presumed[i].Presumed = true
+		}
+		_ = config.WriteRecord(s.kept.path, presumed) // the next check tries again
+	}
+}
+
+func (w *Watch) mayHaveLog() bool { return len(w.paths) > 2 && mayHaveFiles(w.paths[2]) }
 
 // contest records that only the files which the process began with are the replica's.
 func (w *Watch) contest(s *survey) error {
@@ -177,8 +191,21 @@ func (w *Watch) release() {
 func (w *Watch) Close() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.endStint()
 	if w.release(); w.replaced {
 		_ = w.boot() // the next start tries again, if the record shows the change
+	}
+}
+
+// endStint writes nothing unless the paths still lead to the process's own files.
+func (w *Watch) endStint() {
+	if w.own == nil || w.contested {
+		return
+	}
+	infos := w.look()
+	if s, err := w.survey(); err == nil && s.missing == nil && slices.Equal(s.found, w.own.found) && slices.EqualFunc(infos, w.own.infos, os.SameFile) && slices.Equal(s.kept.record, s.now) {
+		s.nextStint()
+		_, _ = s.save() // then it is as after a kill
 	}
 }
 
@@ -201,6 +228,7 @@ func (w *Watch) Renew() error {
 			return w.unsure("its volumes have changed", err)
 		}
 	}
+	s.nextStint()
 	recorded, err := s.save()
 	if !recorded {
 		return w.unsure("it cannot record its volumes; let it write in "+filepath.Dir(s.kept.path), err)

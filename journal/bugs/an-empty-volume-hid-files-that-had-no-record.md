@@ -1,0 +1,14 @@
+# An empty volume hid files that had no record
+
+2027-01-10
+
+**How it showed.** A tester once upgraded a group that had always run below an unmounted entry of `/etc/fstab`. It was told to mount the volume, did so, and served an empty state in a new epoch. The rules had changed since,
+and nobody had tried it again. A developer did. With a record, even one that names no volume, the replica now waits. With none, it still took the empty volume for a wiped disk.
+
+**Cause.** While it waited, the replica had seen its files below the mount point, and had written that down nowhere.
+
+**Fix.** A replica that waits with no record, and finds a log, records those files as *presumed*. An empty volume then hides them. One that has a log is taken as before, since nothing says which is the later.
+
+**Test.** `TestAVolumeThatIsMountedOverFilesWhichItLacksIsNoWipedDisk`, on pretended mounts.
+
+**Cost.** To give those files up, the operator deletes the record.
