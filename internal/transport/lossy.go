@@ -16,7 +16,8 @@ const (
 
 // kernelSocket is the kernel's side of a connection. Where the kernel refuses, it does nothing.
 type kernelSocket interface {
-	// packets returns how many have been sent, and how many of those were repeats.
+	// packets returns how many have been sent, and how many of those were repeats of lost ones. That falls when the peer says that it got one twice.
+	// Linux never lengthens a connection's wait again, so such needless repeats outlast a loss.
 	packets() (sent, resent uint32)
 	bearLoss(lossy bool)
 }
@@ -38,7 +39,7 @@ func (w *lossWatch) wrote() {
 		return
 	}
 	sent, resent := w.socket.packets()
-	w.debt = min(max(w.debt+lossWeight*int64(resent-w.resent)-int64(sent-w.sent), 0), maxDebt)
+	w.debt = min(max(w.debt+lossWeight*int64(int32(resent-w.resent))-int64(sent-w.sent), 0), maxDebt)
 	w.sent, w.resent = sent, resent
 	if lossy := w.debt >= lossyDebt || w.lossy && w.debt > 0; lossy != w.lossy {
 		w.lossy = lossy

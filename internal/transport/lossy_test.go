@@ -52,3 +52,16 @@ func TestALossWatchHealsFromAnyState(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatsThatWereNeedlessAreNoLoss(t *testing.T) {
+	s := new(modelSocket)
+	w := &lossWatch{socket: s}
+	for range 100 {
+		s.carry(w, lookEvery, lookEvery)
+		s.resent--
+		s.carry(w, lookEvery, math.MaxInt)
+	}
+	if s.changes != 0 {
+		t.Errorf("it changed %d times", s.changes)
+	}
+}

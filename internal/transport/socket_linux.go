@@ -49,7 +49,7 @@ type tuned struct {
 func (t *tuned) packets() (sent, resent uint32) {
 	_ = t.control(func(fd uintptr) {
 		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			sent, resent = info.Data_segs_out, info.Total_retrans
+			sent, resent = info.Data_segs_out, info.Total_retrans-info.Dsack_dups
 		}
 	})
 	return sent, resent
