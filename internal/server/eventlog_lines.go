@@ -50,7 +50,7 @@ var lines = map[any]line{
 	kindEvicted: {slog.LevelWarn, "clients hold too much, so it closed connections of the one that holds most"},
 	kindFull:    {slog.LevelWarn, "has no room for more clients, so it refuses new connections"},
 	kindHung:    {slog.LevelWarn, "ended connections whose calls went unanswered, so that their clients reconnect"},
-	kindRefused: {slog.LevelWarn, "refused a client for its certificate"},
+	kindRefused: {slog.LevelWarn, "refused a connection for its certificate"},
 	kindSkew:    {slog.LevelWarn, "a clock is wrong, or was when the epoch began"},
 	kindTrouble: {slog.LevelError, "trouble with the disk"},
 

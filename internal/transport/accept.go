@@ -3,11 +3,14 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
+	"errors"
 	"fmt"
 	"net"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/poll"
+	"github.com/keelhaul/keelhaul/internal/config/rights"
 )
 
 // maxHandshakes bounds the connections that strangers can make a replica hold.
@@ -45,8 +48,16 @@ func (n *Network) accept(ctx context.Context, listener net.Listener) {
 				conn.protect()
 				conn.authenticated = true
 				n.receive(ctx, conn.Conn, secure)
+			} else if failed, ok := errors.AsType[refusal](err); ok {
+				n.refuse(raw.RemoteAddr(), failed.shown, failed.error)
 			}
 		})
+	}
+}
+
+func (n *Network) refuse(from net.Addr, shown *x509.Certificate, why error) {
+	if n.config.Refused != nil {
+		n.config.Refused(from, shown, fmt.Errorf("on the peer port: %w", why))
 	}
 }
 
@@ -65,9 +76,7 @@ func (n *Network) receive(ctx context.Context, socket *poll.Conn, secure *tls.Co
 	// This comes first, or a thief could displace the connection of the seat's new replica.
 	revoked := n.watchRevocation(ctx, secure, end)
 	if revoked() {
-		n.refusals.Do(func() {
-			n.config.Logger.Warn("refused a replica whose certificate has been revoked, or which is no member", "peer", fmt.Sprintf("r%d", from+1), "from", secure.RemoteAddr())
-		})
+		n.refuse(secure.RemoteAddr(), secure.ConnectionState().PeerCertificates[0], fmt.Errorf("%w, or r%d is no member", rights.ErrRevoked, from+1))
 		return
 	}
 	l := n.links[from][lane]

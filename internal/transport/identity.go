@@ -10,6 +10,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/format"
 	"github.com/keelhaul/keelhaul/internal/base/mtls"
+	"github.com/keelhaul/keelhaul/internal/config/rights"
 )
 
 // CertificateName is the DNS name by which a certificate lets its holder speak
@@ -54,6 +55,12 @@ func (c Config) dialTLS(to int, lane Lane) *tls.Config {
 	return config
 }
 
+// A refusal is why a handshake failed on the certificate that was shown.
+type refusal struct {
+	error
+	shown *x509.Certificate
+}
+
 func (c Config) acceptTLS() *tls.Config {
 	config := c.baseTLS()
 	config.ClientCAs = c.Authority
@@ -66,14 +73,17 @@ func (c Config) acceptTLS() *tls.Config {
 		}
 		return nil, nil
 	}
-	// Refused in the handshake, a client that came to the wrong port is told why.
+	mtls.RequireClientCertificate(config)
+	trust := config.VerifyConnection
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if seatOf(state.PeerCertificates[0]) < 0 {
-			return errors.New("the certificate is not a replica's")
+		shown := state.PeerCertificates[0] // TLS itself has demanded one
+		if err := trust(state); err != nil {
+			return refusal{fmt.Errorf("%w: %w", rights.ErrUntrusted, err), shown}
+		} else if seatOf(shown) < 0 { // refused in the handshake, a client that came to the wrong port is told why
+			return refusal{errors.New("the certificate is not a replica's"), shown}
 		}
 		return nil
 	}
-	mtls.RequireClientCertificate(config)
 	for lane := range manifests + 1 {
 		config.NextProtos = append(config.NextProtos, lane.protocol())
 	}

@@ -14,9 +14,6 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/keelhaul/keelhaul/internal/base/poll"
 	"github.com/keelhaul/keelhaul/internal/config/rights"
@@ -66,6 +63,8 @@ type Config struct {
 	Authority *x509.CertPool
 	// Revoked, if set, is asked about each peer's certificate for as long as it is connected. It must be quick.
 	Revoked func(peer *rights.Identity) bool
+	// Refused, if set, is told of each connection that is refused for its certificate.
+	Refused func(from net.Addr, shown *x509.Certificate, why error)
 	// TokenKey is shared by the replicas. It lets their handshakes go ahead of strangers'; see admit.go.
 	TokenKey func() []byte
 	// Wake is called from any goroutine when [Network.Poll] is due, and must not block.
@@ -90,9 +89,6 @@ type Network struct {
 	own              string
 	checks, failures uint8
 
-	// refusals paces the log's lines about revoked peers.
-	refusals rate.Sometimes
-
 	stop    context.CancelFunc
 	running sync.WaitGroup
 	closing sync.Once
@@ -111,7 +107,6 @@ func Start(listener net.Listener, config Config, handler Handler) (*Network, err
 	ctx, stop := context.WithCancel(context.Background())
 	n := &Network{config: config, handler: handler, stop: stop, links: make([][lanes]*link, seats)}
 	n.control.set, n.control.with = poll.NewSet(config.Wake), make([]*conversation, seats)
-	n.refusals.Interval = time.Minute
 	n.own = listener.Addr().String()
 	for seat := range n.links {
 		n.announcements[seat] = make(chan struct{}, 1)

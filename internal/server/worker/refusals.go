@@ -31,7 +31,7 @@ type Refusals struct{ counts *prometheus.CounterVec }
 func CountRefusals(registry prometheus.Registerer, controller func() *access.Controller) Refusals {
 	with := promauto.With(registry)
 	counts := with.NewCounterVec(prometheus.CounterOpts{
-		Name: "keelhaul_refused_certificates_total", Help: "Connections to the client port that were refused for their certificate, or for having none.",
+		Name: "keelhaul_refused_certificates_total", Help: "Connections that were refused for their certificate, or by the client port for having none.",
 	}, []string{"reason"})
 	counts.WithLabelValues(otherRefusal)
 	for _, reason := range refusals {
