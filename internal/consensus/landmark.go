@@ -1,7 +1,7 @@
 package consensus
 
 import (
-	"cmp"
+	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/base/timeline"
 	. "github.com/keelhaul/keelhaul/internal/consensus/protocol"
@@ -60,33 +60,45 @@ func (s *landmarks) isNews(env *environment, l *Landmark) bool {
 // learn takes a peer's landmark, if that is the highest. One that joined the epoch late may not know what it resumed.
 func (s *landmarks) learn(env *environment, l *Landmark) {
 	if s.isNews(env, l) {
-		s.latest = l.Resuming(cmp.Or(l.Resumed, s.resumedIn(env, l.Seal.Epoch)))
-	} else if l.Resumed != (Place{}) && s.latest.Resumed == (Place{}) && l.Seal.Epoch == s.verified(env).Seal.Epoch && env.validLandmark(l) {
+		s.latest = l.Resuming(longer(l.Resumed, s.resumedIn(env, l.Seal.Epoch)))
+	} else if l.Resumed.Count() > s.latest.Resumed.Count() && l.Seal.Epoch == s.verified(env).Seal.Epoch && env.validLandmark(l) {
 		s.latest = s.latest.Resuming(l.Resumed)
 	}
 }
 
-// resumedIn returns what the latest landmark says an epoch resumed, or zero.
-func (s *landmarks) resumedIn(env *environment, epoch uint64) Place {
+func longer(a, b Resumptions) Resumptions {
+	if b.Count() > a.Count() {
+		return b
+	}
+	return a
+}
+
+// resumedIn returns what the latest landmark says of the roll calls that led to an epoch, or zero.
+func (s *landmarks) resumedIn(env *environment, epoch uint64) Resumptions {
 	if latest := s.verified(env); latest.Seal.Epoch == epoch {
 		return latest.Resumed
 	}
-	return Place{}
+	return Resumptions{}
 }
 
-// resumedIn returns the entry from which a roll call opened an epoch, if the chain still shows that. A group's first
-// entry does not count, since such an epoch began with nothing.
-func (l *chainLog) resumedIn(env *environment, epoch uint64) Place {
-	for _, it := range l.chain {
-		if it.Epoch == epoch && it.Reset.RollCall && it.Position > 2 && env.validEntry(&it.Entry) {
-			return Place{Position: it.Position - 1, Hash: it.Prev}
+// resumedIn returns the roll calls that led to an epoch: those that the chain still shows, and then those of a landmark whose
+// epoch it runs through. One from a group's first entry does not count, since its epoch began with nothing.
+func (l *chainLog) resumedIn(env *environment, epoch uint64, earlier *Landmark) (found Resumptions) {
+	for _, it := range slices.Backward(l.chain) {
+		if it.Epoch <= epoch && it.Reset.RollCall && it.Position > 2 && env.validEntry(&it.Entry) {
+			found.Add(Resumption{Epoch: it.Epoch, Position: it.Position - 1, Hash: it.Prev})
 		}
 	}
-	return Place{}
+	if since := earlier.Seal.Epoch; since <= epoch && slices.ContainsFunc(l.chain, func(it *item) bool { return it.Epoch == since }) {
+		for _, r := range earlier.Resumed {
+			found.Add(r)
+		}
+	}
+	return found
 }
 
 func (s *landmarks) renew(env *environment, log *chainLog, e *Entry, seal *Seal) {
-	resumed := cmp.Or(s.resumedIn(env, seal.Epoch), log.resumedIn(env, seal.Epoch))
+	resumed := longer(s.resumedIn(env, seal.Epoch), log.resumedIn(env, seal.Epoch, s.verified(env)))
 	if next := s.latest.Next(e, seal).Resuming(resumed); env.validLandmark(&next) {
 		s.latest = next
 		s.keep(env)
@@ -176,16 +188,24 @@ func (n *Node) lastKept() *Entry {
 
 // lastResumed is lastKept for an epoch that a roll call opened. On old disks that gives up writes too, though it cannot know.
 func (n *Node) lastResumed() *Entry {
+	entry, _ := n.resumption()
+	return entry
+}
+
+// resumption returns that entry and that epoch.
+func (n *Node) resumption() (*Entry, uint64) {
 	env, tip := &n.env, n.log.tip()
 	latest := n.landmarks.verified(env)
-	it, epoch := n.log.at(latest.Resumed.Position), latest.Seal.Epoch
-	if epoch <= tip.Epoch || it == nil || it.Hash != latest.Resumed.Hash || it.Position >= tip.Position {
-		return nil
+	for _, r := range latest.Resumed {
+		it := n.log.at(r.Position)
+		if r.Epoch <= tip.Epoch || it == nil || it.Hash != r.Hash || it.Position >= tip.Position {
+			continue
+		}
+		if !n.peers.overrule(env, Lineage{Epoch: latest.Seal.Epoch}) && env.validEntry(&it.Entry) {
+			return &it.Entry, r.Epoch
+		}
 	}
-	if n.peers.overrule(env, Lineage{Epoch: epoch}) || !env.validEntry(&it.Entry) {
-		return nil
-	}
-	return &it.Entry
+	return nil, 0
 }
 
 func (t *peerTable) anyHasMark(env *environment) bool {

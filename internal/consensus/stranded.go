@@ -47,8 +47,8 @@ func (n *Node) foothold() (best Checkpoint, reach Point, found bool) {
 	}
 	if len(states) > 0 && n.lastKept() != nil {
 		since := timeline.Era(n.lastSealedLineage().Epoch)
-		if n.lastKept() == n.lastResumed() {
-			since = n.landmarks.era(&n.env)
+		if entry, epoch := n.resumption(); entry == n.lastKept() {
+			since = timeline.Era(epoch)
 		}
 		states = slices.DeleteFunc(states, func(s AppliedState) bool { return s.Ballot.Era < since })
 	}

@@ -14,9 +14,17 @@ When that epoch is lost, the next stops at that entry, as it does for a reset. I
 
 **Cost.** An operator who boots on old disks by mistake, lets the group serve, and then puts the right ones back may now get the old state, and must export the rest. A landmark is about 20 bytes longer.
 
-**Still so.** The writes come back if the returning logs have been trimmed past that entry, if a second roll call's landmark has replaced the first, or if the first was made by a program of format 7. They also do if the roll call began with nothing,
+**Still so.** The writes come back if the returning logs have been trimmed past that entry, if [eight later roll calls](#after-a-second-roll-call) have replaced the first, or if the first was made by a program of format 7. They also do if the roll call began with nothing,
 since disks that are put back after that are meant to be served.
 
 ## Why not in the entry
 
 Each entry could carry that point beside its lineage. But it would lengthen every entry, heartbeat and mark for good, and a mark's slot has a fixed size. In the landmark no seal covers it, only a checksum. So it names the entry by its hash: a wrong value matches nothing, and gives up nothing.
+
+## After a second roll call
+
+A tester of this fix put a harmless blackout between the two boots, and the write came back. The second landmark named only an entry of the first roll call's epoch, which the returning disks never had.
+
+A landmark now lists the last eight roll calls of its history, each with its epoch. A replica reads them from its chain, and appends those of its last landmark if the chain runs through that one's epoch.
+Without that condition, an epoch that had taken the writes back would hand on the word that they were given up. One roll call is encoded as before, so older files open.
+The Spin model already handed on what each epoch kept. `TestAWriteThatARollCallGaveUpStaysAwayAfterLaterOnes` shows it, with the mutant `lr2`. Each further roll call adds about 25 bytes to a landmark, which a status has only while no election is in sight.

@@ -54,9 +54,15 @@ func leaves(v reflect.Value, path string, visit func(path string, leaf reflect.V
 
 // filled gives every field a random value, of any width.
 func filled[T any](value T, seed uint64) T {
+	return filledWhere(value, seed, func(string) bool { return true })
+}
+
+func filledWhere[T any](value T, seed uint64, wanted func(path string) bool) T {
 	random := rand.New(rand.NewPCG(seed, 0))
 	leaves(reflect.ValueOf(value), "", func(path string, leaf reflect.Value) {
-		if leaf.Kind() == reflect.Bool {
+		if !wanted(path) {
+			return
+		} else if leaf.Kind() == reflect.Bool {
 			leaf.SetBool(random.IntN(2) == 0)
 		} else if leaf.SetUint(random.Uint64() >> random.IntN(64)); leaf.IsZero() && path == ".Status.Landmark.Seal.AppliedState.Point.Position" {
 			leaf.SetUint(1) // zero says that there is no landmark

@@ -17,13 +17,33 @@ import (
 func TestGoldenMessages(t *testing.T) {
 	var text []byte
 	for _, message := range encodable() {
-		text = fmt.Appendf(text, "%T %x\n", message, Encode(nil, filled(message, 1)))
+		text = fmt.Appendf(text, "%T %x\n", message, Encode(nil, filledWithOneRollCall(message)))
 	}
 	signer, seal := NewSigner(testSecret, 9, 2), filled(new(Seal), 1)
 	seal.Ballot.Manifest = 0
 	signer.Confirm(seal)
 	text = fmt.Appendf(text, "signed %x %x\n", Encode(nil, new(FirstMark(testSecret, 9, 2))), seal.Signatures[2])
 	golden.Same(t, fmt.Sprintf("wire-%d.txt", format.Wire), text)
+}
+
+// filledWithOneRollCall gives a landmark its short form.
+func filledWithOneRollCall(message Message) Message {
+	filledWhere(message, 1, func(path string) bool {
+		_, field, listed := strings.Cut(path, ".Resumed[")
+		return !listed || strings.HasPrefix(field, "0].") && field != "0].Epoch"
+	})
+	landmark, _ := message.(*Landmark)
+	if heartbeat, ok := message.(*Heartbeat); ok {
+		landmark = &heartbeat.Status.Landmark
+	}
+	if landmark != nil {
+		landmark.Resumed[0].Epoch = landmark.Seal.Epoch
+	}
+	return message
+}
+
+func TestGoldenLandmarkOfSeveralRollCalls(t *testing.T) {
+	golden.Same(t, fmt.Sprintf("landmark-%d.txt", format.Wire), fmt.Appendf(nil, "%x\n", Encode(nil, filled(new(Landmark), 1))))
 }
 
 // The golden file changes with every new field, even one that costs no bytes. These

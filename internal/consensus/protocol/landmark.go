@@ -14,15 +14,34 @@ type Landmark struct {
 	Seal  Seal
 	// Headroom is how far the index may pass the seal's before another landmark must have been kept.
 	Headroom uint64
-	// Resumed is the entry from which a roll call opened the epoch, which no lineage names. It is zero if there was none, or it is not known.
-	Resumed Place
+	// Resumed has what no lineage names: the entries from which the last roll calls of this history went on, as far as they are known.
+	Resumed Resumptions
 	Sum     checksum.Hash
 }
 
-// Place names an entry whose ballot is not known.
-type Place struct {
-	Position uint64
-	Hash     checksum.Hash
+// Resumption is the entry from which a roll call opened an epoch.
+type Resumption struct {
+	Epoch, Position uint64
+	Hash            checksum.Hash
+}
+
+// Resumptions has the latest first, and then zeros.
+type Resumptions [8]Resumption
+
+// Count returns how many there are.
+func (r *Resumptions) Count() int {
+	count := len(r)
+	for count > 0 && r[count-1] == (Resumption{}) {
+		count--
+	}
+	return count
+}
+
+// Add appends one that is earlier than all so far, if there is room.
+func (r *Resumptions) Add(next Resumption) {
+	if count := r.Count(); count == 0 || count < len(r) && next.Epoch < r[count-1].Epoch {
+		r[count] = next
+	}
 }
 
 // Headroom begins below what the timeline rises in a second, so a quiet group's next epoch opens on that line.
@@ -56,11 +75,11 @@ func (l *Landmark) Next(e *Entry, s *Seal) Landmark {
 	if s.Epoch == l.Seal.Epoch {
 		next.Headroom = min(max(l.Headroom+s.Index-l.Seal.Index, leastHeadroom), mostHeadroom)
 	}
-	return next.Resuming(Place{})
+	return next.Resuming(Resumptions{})
 }
 
-// Resuming returns the landmark with that entry as the one from which its epoch went on.
-func (l Landmark) Resuming(from Place) Landmark {
+// Resuming returns the landmark with those entries as the ones from which its history went on.
+func (l Landmark) Resuming(from Resumptions) Landmark {
 	l.Resumed = from
 	l.Sum = hashOf((*landmarkBody)(&l))
 	return l
@@ -90,15 +109,36 @@ func (l *landmarkBody) code(c *coder) {
 	l.Seal.code(c)
 	// Up to format 7 the headroom came at once, and was never zero.
 	plain := l.Headroom
-	if l.Resumed != (Place{}) {
+	if l.Resumed.Count() > 0 {
 		plain = 0
 	}
 	if number(c, &plain); plain == 0 {
-		number(c, &l.Resumed.Position)
-		c.hash(&l.Resumed.Hash)
+		l.Resumed.code(c, l.Seal.Epoch)
 		number(c, &l.Headroom)
 	} else if c.reading {
-		l.Headroom, l.Resumed = plain, Place{}
+		l.Headroom, l.Resumed = plain, Resumptions{}
+	}
+}
+
+// code has a short form for that of the landmark's own epoch alone. The long one begins with a position of zero.
+func (r *Resumptions) code(c *coder, epoch uint64) {
+	count, only := uint64(r.Count()), r[0]
+	if count != 1 || only.Epoch != epoch {
+		only.Position = 0
+	}
+	if number(c, &only.Position); only.Position != 0 {
+		if c.hash(&only.Hash); c.reading {
+			*r = Resumptions{{epoch, only.Position, only.Hash}}
+		}
+		return
+	}
+	if number(c, &count); c.reading {
+		*r, c.failed = Resumptions{}, c.failed || count > uint64(len(r))
+	}
+	for i := range min(count, uint64(len(r))) {
+		number(c, &r[i].Epoch)
+		number(c, &r[i].Position)
+		c.hash(&r[i].Hash)
 	}
 }
 

@@ -46,20 +46,28 @@ func TestARollCallThatKeptEverythingGivesUpNothingWhenItIsForgotten(t *testing.T
 	})
 }
 
-// The second roll call's landmark names an entry of the first one's epoch, which the returning disks never had.
-func TestKnownBugAWriteThatARollCallGaveUpComesBackAfterASecondOne(t *testing.T) {
-	tell(t, Options{Replicas: 3}, func(g *stage) {
+// The later roll calls went on from entries of the first one's epoch, which the returning disks never had.
+func TestAWriteThatARollCallGaveUpStaysAwayAfterLaterOnes(t *testing.T) {
+	variants(t, Options{Replicas: 3}, map[string]bool{"on one chain": false, "with the log trimmed between": true}, func(g *stage, trim bool) {
 		g.AllowUntracedLoss()
-		g.Put("kept")
+		kept := g.Put("kept")
 		g.Run(time.Second)
 		older := g.OldDisks()
 		lost := g.Put("given up")
 		g.Run(time.Second)
 		newer := g.OldDisks()
 		g.Rises(older)
-		g.Rises(func() { reboot(g.nodes...) })
+		for range 2 {
+			if trim {
+				g.Churn()
+			}
+			g.Rises(func() { reboot(g.nodes...) })
+		}
 		g.Run(time.Second)
 		g.Rises(newer)
-		g.Should(!g.Has(lost), "it was given up, and is back: %v", lost)
+		g.Reads(kept)
+		g.Demand(!g.Has(lost), "it was given up, and is back: %v", lost)
+		g.Run(time.Second)
+		g.Exports(g.nodes, kept, lost)
 	})
 }
