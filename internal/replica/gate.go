@@ -26,6 +26,8 @@ const (
 // Invariant: none is needed, since to refuse a request or to let it pass is always safe. It is open unless the last tick found the store cold.
 type gate struct {
 	closed atomic.Bool
+	// stopping refuses what would be parked.
+	stopping atomic.Bool
 
 	mu     sync.Mutex
 	start  *checkpoint.Start
@@ -91,6 +93,13 @@ func (r *Replica) Park(wrapped []byte, resume func(Passage)) {
 	}
 }
 
+// StopParking begins an orderly stop. It refuses what is parked, now and from now on, since a client that is only
+// cut off cannot know that its write was never submitted. Any goroutine may call StopParking.
+func (r *Replica) StopParking() {
+	r.stateMachine.gate.stopping.Store(true)
+	r.stateMachine.gate.expire()
+}
+
 func (g *gate) park(p parked) (_ Passage, parked bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -109,7 +118,7 @@ func (g *gate) park(p parked) (_ Passage, parked bool) {
 	}
 	if len(parts) == 0 {
 		return Ready, false
-	} else if full || len(g.parked) >= maxParked || g.bytes > maxParkedBytes {
+	} else if full || g.stopping.Load() || len(g.parked) >= maxParked || g.bytes > maxParkedBytes {
 		return DiskIsFull, false
 	}
 	start.Ask(need, parts)
@@ -165,7 +174,7 @@ func (g *gate) expire() {
 		g.parked[i].ticks++
 		g.bytes += g.parked[i].size
 	}
-	for len(g.parked) > 0 && uint(g.parked[0].ticks) > maxParkedTicks {
+	for len(g.parked) > 0 && (uint(g.parked[0].ticks) > maxParkedTicks || g.stopping.Load()) {
 		late, g.parked = append(late, g.parked[0]), g.parked[1:]
 	}
 	g.mu.Unlock()

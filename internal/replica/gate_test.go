@@ -59,14 +59,23 @@ func TestParkedRequestEndsOnceWhateverHappens(t *testing.T) {
 				a.handle(Consensus, Tick{Clock: protocol.Built})
 			}
 		}, DiskIsFull},
-		"the replica closes":  {(*alone).Close, Ready},
-		"the state is loaded": {func(a *alone) { a.stateMachine.checksum++; a.run(second) }, Ready},
+		"the replica is stopping": {(*alone).StopParking, DiskIsFull},
+		"the replica closes":      {(*alone).Close, Ready},
+		"the state is loaded":     {func(a *alone) { a.stateMachine.checksum++; a.run(second) }, Ready},
 	} {
 		a, _ := restartedCold(t)
 		read, write := a.offer(getOf(coldKey(77), nil)), a.offer(writeTo(coldKey(78)))
 		if c.happen(a); !ended(read, c.want) || !ended(write, c.want) {
 			t.Errorf("%s: they end with %v and %v", name, *read, *write)
 		}
+	}
+}
+
+func TestAReplicaThatIsStoppingParksNothing(t *testing.T) {
+	a, _ := restartedCold(t)
+	a.StopParking()
+	if passages := a.offer(writeTo(coldKey(78))); !ended(passages, DiskIsFull) {
+		t.Errorf("a cold write ends with %v", *passages)
 	}
 }
 
