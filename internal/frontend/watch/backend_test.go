@@ -18,14 +18,14 @@ import (
 type fakeBackend struct {
 	backend.Backend
 
-	mutex        sync.Mutex
-	epoch        uint64
-	index        int64
-	compacted    int64
-	revisions    map[int64][]*v1.Event
-	records      []*v1.Epoch // of the roll calls
-	follower     func([]byte)
-	silent, down bool
+	mutex                 sync.Mutex
+	epoch                 uint64
+	index                 int64
+	compacted             int64
+	revisions             map[int64][]*v1.Event
+	records               []*v1.Epoch // of the roll calls
+	follower              func([]byte)
+	silent, down, lagging bool
 	// tooLarge is a revision whose events for the key "a" cannot be read; with
 	// largeOldValues, only if those are asked for.
 	tooLarge       int64
@@ -75,6 +75,11 @@ func (b *fakeBackend) reset() {
 }
 
 func (b *fakeBackend) Follow(follower func([]byte)) { b.follower = follower }
+
+func (b *fakeBackend) Lagging() (lagging bool) {
+	b.with(func() { lagging = b.lagging })
+	return lagging
+}
 
 func (b *fakeBackend) Ready() (err error) {
 	b.with(func() {

@@ -19,7 +19,7 @@ const steadyPolls = 5
 const farGrace, maxOverlapping = 3 * pollInterval, 8
 
 // poll runs a barrier when the feed is silent, since silence may mean either no changes or a
-// replica under repair. It also runs a barrier before progress is reported, so that the report is
+// replica under repair. The feed of one that lags counts as silent, since its reads go to a peer. It also runs a barrier before progress is reported, so that the report is
 // not stale, and when the feed shows a new epoch.
 func (b *Broker) poll() {
 	began, overlapping := time.Now(), make(chan struct{}, maxOverlapping)
@@ -34,6 +34,7 @@ func (b *Broker) poll() {
 		}
 		b.unseen[polling].Store(0)
 		silent, due := b.survey(time.Now())
+		silent = silent || backend.Lags(b.backend)
 		if b.remote != nil && b.remote.Steady() && polls%steadyPolls != 0 {
 			silent = false
 		}
@@ -170,7 +171,7 @@ func (b *Broker) tryBarrier(ctx context.Context, via backend.Backend, lock func(
 	compacted := response.GetStatus().GetCompactRevision()
 	b.enter(known, index, compacted)
 	for b.verify() && epoch == b.epoch && b.index < index {
-		if b.watchers.empty() || !b.awaitFeed(lock) && epoch == b.epoch {
+		if b.watchers.empty() || backend.Lags(b.backend) || !b.awaitFeed(lock) && epoch == b.epoch {
 			b.skipTo(index)
 		}
 	}
