@@ -214,6 +214,9 @@ func (n *Node) retainCheckpoints() {
 	// A replica whose disk is dead never refuses, and to give a choice up takes no proof.
 	started := n.peers.among(working, func(_ Seat, p *peer) bool { return p.status.Condition != Starting })
 	want = append(want, held.chooseTargets(log.wants, log.hasUnfillableGap(env, working&started))...)
+	if savepoint, found := n.damagedSavepoint(); found {
+		want = append(want, savepoint)
+	}
 	// A replica makes its own checkpoints. It fetches the base only if it cannot, or if its own would be wrong.
 	if !held.holds(base) && (n.applier.cannotMake(held, log, base) && !finishes || n.confirmer.divergence.replayFailed()) {
 		want = append(want, base)

@@ -45,14 +45,7 @@ func (n *Node) foothold() (best Checkpoint, reach Point, found bool) {
 	if offer, found := n.bestOffer(); found {
 		states = append(states, offer)
 	}
-	if len(states) > 0 && n.lastKept() != nil {
-		since := timeline.Era(n.lastSealedLineage().Epoch)
-		if entry, epoch := n.resumption(); entry == n.lastKept() {
-			since = timeline.Era(epoch)
-		}
-		states = slices.DeleteFunc(states, func(s AppliedState) bool { return s.Ballot.Era < since })
-	}
-	for _, state := range states {
+	for _, state := range n.notGivenUp(states) {
 		c, end := state.Checkpoint(), state.Point
 		if !n.checkpoints.holds(c) {
 			continue
@@ -65,4 +58,27 @@ func (n *Node) foothold() (best Checkpoint, reach Point, found bool) {
 		}
 	}
 	return best, reach, found
+}
+
+func (n *Node) notGivenUp(states []AppliedState) []AppliedState {
+	if len(states) == 0 || n.lastKept() == nil {
+		return states
+	}
+	since := timeline.Era(n.lastSealedLineage().Epoch)
+	if entry, epoch := n.resumption(); entry == n.lastKept() {
+		since = timeline.Era(epoch)
+	}
+	return slices.DeleteFunc(states, func(s AppliedState) bool { return s.Ballot.Era < since })
+}
+
+// damagedSavepoint returns the stranded savepoint if it is not whole. Only a checkpoint that is wanted is mended, from peers or by parity.
+func (n *Node) damagedSavepoint() (_ Checkpoint, found bool) {
+	stranded := n.checkpoints.Stranded
+	return stranded.Checkpoint(), !n.checkpoints.holds(stranded.Checkpoint()) && slices.Contains(n.notGivenUp(n.strandedStates()), stranded)
+}
+
+// awaitsSavepoint reports whether a reset's candidate should give that a moment more.
+func (n *Node) awaitsSavepoint() bool {
+	savepoint, found := n.damagedSavepoint()
+	return found && !n.checkpoints.stuck(savepoint) && n.leadership.preparing < mendTimeout
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -107,5 +108,46 @@ func TestRuinsThatAResetPassesOverAreSetAside(t *testing.T) {
 		g.Run(time.Second)
 		all := g.Histories(last)
 		g.Demand(slices.ContainsFunc(all, func(h replica.History) bool { return strings.Contains(h.Name, ruins) }), "none of %v has the checkpoint %s", all, ruins)
+	})
+}
+
+// loseTheLogAnd damages the files of a group of one's checkpoints.
+func (g *stage) loseTheLogAnd(damage func(name string, data []byte, last *operation)) (puts []*operation) {
+	n, puts := g.saveBeyondTheCheckpoint()
+	g.Blackout()
+	n.log.Restore(disk.NewMemory(0))
+	for _, name := range namesIn(n.checkpoints, "") {
+		data := slices.Clone(n.checkpoints.Bytes(name))
+		damage(name, data, puts[len(puts)-1])
+		n.checkpoints.Overwrite(name, data)
+	}
+	g.Start(n)
+	g.ConvergesWithin(bound)
+	return puts
+}
+
+func TestASavepointWithoutALogIsMendedByItsParity(t *testing.T) {
+	tell(t, Options{Replicas: 1}, func(g *stage) {
+		flips := 0
+		puts := g.loseTheLogAnd(func(name string, data []byte, last *operation) {
+			if at := bytes.LastIndex(data, []byte(last.value)); at >= 0 && !strings.HasPrefix(name, slotmap.Prefix) {
+				data[at], flips = data[at]^1, flips+1
+			}
+		})
+		g.Demand(flips > 0, "no chunk has the last put")
+		g.Reads(puts...)
+	})
+}
+
+// A map has no parity. It is only a hint for as long as there is a log.
+func TestKnownBugASavepointIsLostWithItsLogIfItsMapIsDamaged(t *testing.T) {
+	tell(t, Options{Replicas: 1}, func(g *stage) {
+		puts := g.loseTheLogAnd(func(name string, data []byte, _ *operation) {
+			if strings.HasPrefix(name, slotmap.Prefix) && len(data) > 0 {
+				data[0] ^= 1
+			}
+		})
+		g.Demand(g.ResetOnce().Lossy, "no loss is announced")
+		g.Should(g.Has(puts[len(puts)-1]), "every chunk of the savepoint is whole, and its writes are lost")
 	})
 }
