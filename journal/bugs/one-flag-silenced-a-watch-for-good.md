@@ -2,8 +2,8 @@
 
 2027-01-10
 
-**How it showed.** Three times, testers who flipped bits blindly saw a watch stand still for 30 s or for good, while its replica served. Nobody could repeat it: thousands of injections hit the
-same few bytes about once. So a developer stopped drawing lots. A test finds every number and flag of the client port and the broker by reflection, about 240, and flips each in turn, under a quick client and a slow one.
+**How it showed.** Three times, testers who flipped bits blindly saw a watch stand still for 30 s or for good, while its replica served. Nobody could repeat it.
+ Another 1,993 showed nothing. So a developer stopped drawing lots. A test finds every number and flag of the client port and the broker by reflection, about 240, and flips each in turn, under a quick client and a slow one.
 
 **Cause.** Six fields each left a gRPC watch silent with its connection open.
 
