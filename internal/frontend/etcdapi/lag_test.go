@@ -2,7 +2,6 @@ package etcdapi
 
 import (
 	"bufio"
-	"errors"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
-	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 )
 
@@ -42,21 +40,4 @@ func TestReplicaThatLagsSendsAwayOnlyTheWatchesThatResume(t *testing.T) {
 	must(pb.NewKVClient(conn).Put(ctx, &pb.PutRequest{Key: []byte("a")}))
 	lines.Scan()
 	contains(t, lines.Text(), "events")
-}
-
-// Some clients of JSON never resume a watch that has ended.
-func TestKnownBugAWatchInEtcdsJSONStaysOnAReplicaThatLags(t *testing.T) {
-	b := &laggard{Backend: newBackend(t)}
-	address := serve(t, b, nil)
-	lines := bufio.NewScanner(post(t, "http://"+address+"/v3/watch", strings.NewReader(`{"create_request": {"key": "YQ=="}}`)).Body)
-	lines.Scan()
-	b.Store(true)
-	_, err := must(pb.NewWatchClient(dial(t, address, insecure.NewCredentials())).Watch(t.Context())).Recv()
-	contains(t, err.Error(), "behind")
-	post(t, "http://"+address+"/v3/kv/put", strings.NewReader(`{"key": "YQ=="}`))
-	var wrong error
-	if lines.Scan(); strings.Contains(lines.Text(), `"events"`) {
-		wrong = errors.New("the replica has sent gRPC's watches away, and kept this one")
-	}
-	knownbug.Shows(t, wrong)
 }

@@ -36,7 +36,7 @@ func (l *lag) review(view *consensus.View, now time.Time) {
 	}
 }
 
-// Lagging implements [backend.Laggard]. Such a replica forwards requests, but its watches see only what it applies.
+// Lagging implements [backend.Laggard]. Such a replica forwards requests, and the reads of history that feed its watches.
 func (b *Backend) Lagging() bool { return b.lag.lagging.Load() }
 
 // Starved reports whether the replica lags, and is slow even to forward.
