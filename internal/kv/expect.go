@@ -16,6 +16,8 @@ type Reach struct {
 	Ranges [][2][]byte
 	// Writes is set by [ReachOf] unless the request only gets a key or a range.
 	Writes bool
+	// Scans is set by [ReachOf] if such a read goes through all of a range, if only to count it. Ranges then has that.
+	Scans bool
 }
 
 // HistoryBounds returns where history lies in the store. Entries trim it from its start, and few requests read it.
@@ -26,7 +28,11 @@ func ReachOf(wrapped []byte) (reach Reach) {
 	r, _ := pb.UnwrapRequest(wrapped)
 	EachKey(r, reach.add)
 	reach.addProducer(r)
-	reach.Writes = r.GetRange() == nil
+	get := r.GetRange()
+	reach.Writes, reach.Scans = get == nil, len(get.GetRangeEnd()) > 0 && (!get.SkipCount || get.Limit <= 0)
+	if reach.Scans {
+		reach.add(get.Key, get.RangeEnd)
+	}
 	return reach
 }
 

@@ -18,6 +18,8 @@ const (
 	maxParked, maxParkedBytes, maxParkedTicks = 2048, 16 << 20, 80
 	// maxBreadth lets a write go through about a thousand cold chunks, which a cheap disk reads in under a second.
 	maxBreadth = 2
+	// A scan is cut short if it waits for the disk, and its retry goes on from there. Beyond maxScanBreadth the retries would hold up other reads for too long.
+	maxScanBreadth = 16
 )
 
 // gate parks the requests that need cold chunks, until those have been read in the background. Otherwise each would hold up
@@ -50,7 +52,7 @@ const (
 	Ready Passage = iota
 	// DiskIsFull is refused, since more requests have come than the disk can read for.
 	DiskIsFull
-	// TooWide is refused until the replica is warm, since it would write to a wide range.
+	// TooWide is refused until the replica is warm, since it would write to a wide range, or scan one.
 	TooWide
 )
 
@@ -72,7 +74,10 @@ func waitsFor(start *checkpoint.Start, reach *kv.Reach) []checkpoint.Part {
 }
 
 func tooWide(start *checkpoint.Start, reach *kv.Reach) bool {
-	return reach.Writes && slices.ContainsFunc(reach.Ranges, func(bounds [2][]byte) bool { return start.Breadth(bounds[0], bounds[1]) > maxBreadth })
+	return slices.ContainsFunc(reach.Ranges, func(bounds [2][]byte) bool {
+		breadth := start.Breadth(bounds[0], bounds[1])
+		return reach.Writes && breadth > maxBreadth || reach.Scans && breadth > maxScanBreadth
+	})
 }
 
 // Admits reports whether a client's wrapped request may be submitted now. If not, it should be given to Park.

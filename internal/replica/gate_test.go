@@ -148,12 +148,27 @@ func TestWriteToAWideRangeIsRefusedOnlyWhileCold(t *testing.T) {
 		op := &pb.Op{Op: &pb.Op_DeleteRange{DeleteRange: &pb.DeleteRangeRequest{Key: []byte(from), RangeEnd: []byte(to)}}}
 		return pb.WrapRequest(&pb.Request{Op: &pb.Request_Txn{Txn: &pb.TxnRequest{Failure: []*pb.Op{op}}}})
 	}
-	wide, narrow, read := a.offer(deletion("k", "\x00")), a.offer(deletion("k17", "k171")), a.offer(getOf([]byte("k"), []byte("l")))
+	wide, narrow, read := a.offer(deletion("k", "\x00")), a.offer(deletion("k17", "k171")), a.offer(getOf([]byte("k"), []byte("k18")))
 	a.idle = false
 	if a.run(5); !ended(wide, TooWide) || !ended(narrow, Ready) || !ended(read, Ready) || !a.View().Cold {
 		t.Errorf("a wide write ends with %v, a narrow one with %v, and a wide read with %v", *wide, *narrow, *read)
 	}
 	if a.run(5 * second); !a.Admits(deletion("k", "\x00")) {
+		t.Error("a warm replica refuses it")
+	}
+}
+
+func TestOnlyAScanOfAVeryWideRangeIsRefusedWhileCold(t *testing.T) {
+	a, _ := restartedWithSlice(t, 16<<10)
+	limited := func(end string, skipCount bool) []byte {
+		return pb.WrapRequest(&pb.Request{Op: &pb.Request_Range{Range: &pb.RangeRequest{Key: []byte("k"), RangeEnd: []byte(end), Limit: 1, SkipCount: skipCount}}})
+	}
+	count, page, narrow := a.offer(limited("l", false)), a.offer(limited("l", true)), a.offer(limited("k11", false))
+	a.idle = false
+	if a.run(5); !ended(count, TooWide) || !ended(page, Ready) || !ended(narrow, Ready) {
+		t.Errorf("a wide count ends with %v, a page with %v, and a narrow count with %v", *count, *page, *narrow)
+	}
+	if a.run(5 * second); !a.Admits(limited("l", false)) {
 		t.Error("a warm replica refuses it")
 	}
 }

@@ -39,7 +39,7 @@ var refusals = [...]refusalRow{
 	Refusal_REFUSAL_QUEUE_FULL:     {"queue_full", RetrySoon, refused + ": too many requests at this replica"},
 	Refusal_REFUSAL_NO_ROOM:        {"no_room", RetrySoon, refused + ": the requests that wait here have reached their limit"},
 	Refusal_REFUSAL_COLD:           {"cold", RetryLater, refused + ": too many requests for keys that have yet to be read from disk"},
-	Refusal_REFUSAL_WARMING:        {"warming", RetrySoon, refused + ": it would write to too many keys that have yet to be read from disk"},
+	Refusal_REFUSAL_WARMING:        {"warming", RetrySoon, refused + ": it would go through too many keys that have yet to be read from disk"},
 	Refusal_REFUSAL_LINKS_FULL:     {"links_full", RetrySoon, refused + ": the links between the replicas are full"},
 	Refusal_REFUSAL_IN_FLIGHT:      {"in_flight", RetrySoon, refused + ": too much in flight"},
 	Refusal_REFUSAL_LARGE_REQUESTS: {"large_requests", RetrySoon, refused + ": too many large requests at once, or a restore is under way"},

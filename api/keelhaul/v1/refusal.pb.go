@@ -36,7 +36,7 @@ const (
 	Refusal_REFUSAL_NO_ROOM Refusal = 3
 	// After a start, the disk cannot read keys as fast as they are asked for.
 	Refusal_REFUSAL_COLD Refusal = 4
-	// After a start, a write to a wide range must wait until all keys have been read from disk.
+	// After a start, a write to a wide range, or a scan of one, must wait until all keys have been read from disk.
 	Refusal_REFUSAL_WARMING Refusal = 5
 	// A large write waited too long for its turn.
 	Refusal_REFUSAL_LINKS_FULL Refusal = 6
