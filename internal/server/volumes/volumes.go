@@ -167,13 +167,14 @@ func (s *survey) expect(w *Watch, expected record, lastResort string) {
 			continue
 		}
 		cure := "mount the volume that was at %s, or if it is gone for good"
-		if moved, stale := s.moved(i, was); moved && !stale {
+		switch moved, stale := s.moved(i, was); {
+		case moved && !stale:
 			continue
-		} else if moved {
+		case moved:
 			err, cure = ErrHidden, "the copy at %s is from before this replica last stopped; copy the files again, or wait until a majority serves without it, or to give up what the copy lacks"
-		} else if err == ErrHidden {
+		case err == ErrHidden:
 			cure = "unmount the volume at %s, or wait until a majority serves without this replica, or to give the hidden files up"
-		} else if !slices.Contains(s.kept.record, was) && mayHaveFiles(was.Path) {
+		case !slices.Contains(s.kept.record, was) && mayHaveFiles(was.Path):
 			cure = "perhaps, since it has files below %s, which is not mounted; a mount would hide them, so if they are its latest, copy them to the volume first, or else"
 		}
 		// No volume is taken while another is missing.
