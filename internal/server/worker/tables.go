@@ -19,9 +19,14 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/config/rights"
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/batcher"
 	"github.com/keelhaul/keelhaul/internal/frontend/etcdapi"
 	"github.com/keelhaul/keelhaul/internal/frontend/httpapi"
 	"github.com/keelhaul/keelhaul/internal/frontend/vetted"
+	"github.com/keelhaul/keelhaul/internal/frontend/watch"
 )
 
 // Libraries keep tables in writable memory: protobuf one for each type of message, base64 its
@@ -78,10 +83,18 @@ func answers(samples []proto.Message) (checksum.Hash, error) {
 	note(quotedBytes(), nil)
 	note(etcdapi.ErrorWords(), nil)
 	note(httpapi.ErrorWords(), nil)
+	note(explanations(), nil)
 	if !vetted.AlphabetIntact() { // even in a part that no answer uses, since no call in JSON is then served
 		note(nil, errors.New("base64 differs from its copy"))
 	}
 	return checksum.Of(all), errors.Join(errs...)
+}
+
+// explanations are the texts of the errors that the APIs pass on to clients.
+func explanations() []byte {
+	return fmt.Appendln(nil, watch.ErrNotServing, watch.ErrDamaged, watch.ErrStalled, watch.ErrEmptyRange, watch.ErrDuplicateID, watch.ErrNegativeStart, watch.ErrTooManyWatches,
+		rights.ErrRevoked, rights.ErrUntrusted, rights.ErrNoRole, rights.ErrForged, rights.ErrMissing, rights.ErrExpired,
+		access.ErrUnstored, access.ErrFull, backend.ErrUnknown, batcher.ErrUnanswered, vetted.ErrDamaged, context.Canceled, context.DeadlineExceeded)
 }
 
 // crcSums uses all the tables of package crc32. The length of a piece says which: on amd64 it joins

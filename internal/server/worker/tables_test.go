@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"compress/gzip"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -42,8 +43,13 @@ func TestAFlipInTheTableOfEscapesEndsTheWorker(t *testing.T) {
 	must(t, missesAFlipIn(t, reflect.ValueOf(&jsonEscapes['\\']).Elem()))
 }
 
+func TestAFlipInTheExplanationOfAnErrorEndsTheWorker(t *testing.T) {
+	must(t, missesAFlipIn(t, reflect.ValueOf(watch.ErrStalled).Elem().Field(0)))
+}
+
+// Nothing lists the errors of the libraries, or those that a package keeps to itself.
 func TestKnownBugAnExplanationThatRotsIsNotHealed(t *testing.T) {
-	knownbug.Shows(t, missesAFlipIn(t, reflect.ValueOf(watch.ErrStalled).Elem().Field(0)))
+	knownbug.Shows(t, missesAFlipIn(t, reflect.ValueOf(gzip.ErrChecksum).Elem().Field(0)))
 }
 
 // missesAFlipIn returns an error if the worker would go on after a flip in the first byte of a value.
