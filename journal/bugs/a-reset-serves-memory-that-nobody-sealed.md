@@ -15,3 +15,8 @@ Two ideas were not built. Every replica could apply each entry twice, as [a grou
 Or each could keep an undo of every entry until it is sealed, and a reset go back to that state. That would lose the writes which others had sealed and confirmed meanwhile.
 
 **Test.** `TestKnownBugAResetServesMemoryThatNobodySealed` in `internal/lab/sim`, which is expected to fail.
+
+**A third idea,** weighed on 2027-01-10 and not built: keep each undo until its entry is sealed, and only at such a reset undo to the sealed root, and apply the entries again.
+It would repair a flip that strikes after an entry's step has begun. One that strikes just before, as in the test, outlasts the undo: the replica then knows that it is wrong, and still has only that state or none.
+The price is that a committed entry could be undone, after its results, its changes for watches and its timers have left the state machine. Entries that arrive committed have no undo today, so each replay and each catch-up would pay for one.
+That puts every replica's common path at risk, for a flip within one round trip of the loss of every log and every other state.

@@ -16,3 +16,8 @@ Ranking the two histories otherwise is no cure, because a run with one old disk 
 The simulator's judge now accepts a doubt that names the clocks, but only if it counts fewer than a majority of right clocks itself.
 
 **Cost.** After a blackout with five of nine back, one wrong clock must be set before the group serves. With seven back it takes three. `/readyz` and `go-on` say so.
+
+**Two ways to end that wait** were weighed on 2027-01-10, and not built.
+*Open at the highest plausible clock.* One clock that is years fast would then move the epoch and the index as far ahead, for good. The next loss of the landmarks would make both fall, and confirmed writes be set aside.
+*Let the order carry the operator's time.* That is one machine's clock, which is the fault of the mutant `g7` again. As one more reading it would be sound, but would help only when just one is lacking.
+Either way a person must act, and the one who can sign an order is already told which step ends the wait and loses nothing: to set the clocks.

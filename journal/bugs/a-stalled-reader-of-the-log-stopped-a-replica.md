@@ -31,3 +31,6 @@ and served within half a second of the thaw. Before the fix one kill was enough.
 
 The line "replacing the supervisor" is lost, and not counted, if the reader stalls for some seconds around it: the worker that logs it exits without waiting for its queue.
 The supervisor is replaced all the same. No test shows that.
+
+**The third process** was weighed on 2027-01-10, and not built. A queue that drops is there already, and does not help, since it is the writing thread that cannot die. The third process would have to outlive both others, and nothing would watch it.
+If it died, the next line would end the supervisor with `SIGPIPE`. A kill of all three would lose the last lines, which say why. That risk would fall on everybody who logs to a file, while the unit logs through a socket and is not exposed.

@@ -14,3 +14,6 @@ To bind the ticket to the mark's inode would narrow that, but a `chown` after `i
 **Test.** `TestATicketThatComesBackWithAnImageOpensNoEpochAgain`. [A later fix](epoch-1-opened-twice-in-silence.md) made the rest loud. `TestKnownBugRevisionsBeginAgainOnAMachineThatGoesBackWithItsTicket` is expected to fail.
 
 **Cost.** None.
+
+**No tickets at all,** weighed on 2027-01-10, would end what is left: every group would begin on the timeline, at a revision of 13 digits or more. But programs and scripts that are tried on a new group expect etcd's first revision, as the manual promises.
+Nothing narrower helps. A machine that goes back with its memory has the same ticket, boot and clocks as at its first start. That case is announced, and lasts for ten minutes after `init`, so we kept the promise.

@@ -21,3 +21,7 @@ On three processes, with 30 adds and 30 swaps and 30 kB destroyed, 12 runs of 15
 `TestKnownBugAChoiceOfWritesByALostValueCostsLaterWritesToOtherKeys` and `TestKnownBugAPutOverALostKeyLooksLikeItsCreation` show what is left.
 
 **Cost.** About 10 bytes in each entry, which needs format 6, and one more check of a seal by its leader. A log of an earlier format replays as it did.
+
+**One bit for each request,** weighed on 2027-01-10 and not built. A later entry could say which branch each transaction took. That would end the case of the expected failure, but only its leader would vouch for the bits.
+A seal covers the root, which no replay with a lost chunk can reach again, so a wrong bit would go unchecked, and the reset would keep a state that never was. Today it keeps only what a majority's sealed index proves.
+To seal the bits would lengthen every confirmation and change the wire, the mark and the seals that clients keep. And the last entries, which no later one describes, would stop the replay as before.

@@ -20,3 +20,6 @@ may not be below any that its client has seen, at any replica, before it asked. 
 before that reply, so they cannot share a read.
 
 **Test.** `TestKnownBugWatchesThatResumeInTurnEachWaitForTheGroup`, which is expected to fail.
+
+**One barrier for a stream's resumed watches** was weighed on 2027-01-10. The later creations would be answered with the index of the first one's read, some seconds old. A client that has meanwhile seen a higher one at another replica would see its index fall, which is a promise.
+And Node's etcd3 resumes from that header. So it would trade a delay that loses nothing for a wrong answer, and was not built.

@@ -17,3 +17,9 @@ A reply is the mirror image: some instruction checks it last, and the flip comes
 **Wrong guesses.** That small messages are gone too soon to be hit.
 
 The expected failure is `TestKnownBugStockClientMissesAFlipAtTheSocket`.
+
+## Why the two options were still not built
+
+They were weighed again on 2027-01-10. A request lies unchecked in our own memory from the return of its read to the checksum of its message, which is one turn of the loop with no wait in it. It lies longer in the kernel, where nothing can check it.
+To read twice doubles the system calls for all input in plain text. It helps only if no handler sees a message before the two copies have been compared, and that comparison must itself overlap with each message's checksum, so every frame would be parsed twice.
+Every call would pay for that. To decrypt twice needs a record layer of our own in place of `crypto/tls`, whose faults would be worse than the one that it mends.

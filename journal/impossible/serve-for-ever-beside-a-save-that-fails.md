@@ -13,3 +13,8 @@ B could write the state into its log's directory, but that is a checkpoint by an
 
 So the writes must wait from some point on, and a higher limit only moves that point. Waiting is the cure here, and costs nothing but service. Reads go on, and `/readyz` says why.
 `TestKnownBugWritesOfABareMajorityWaitForASaveThatFails` shows it.
+
+## If only `checkpoints` is broken
+
+Then B could save beside its log. We weighed that on 2027-01-10, and did not build it. A directory that takes no file [gets a stand-in](../bugs/an-immutable-directory-kept-its-replica-out.md) already. What is left is a volume of its own that is full or fails.
+Its operator has sized the log's volume for a log, and a whole state there could fill it. That stops B's promises too, so reads would stop where now only writes do. An earlier fix [did just that, and was undone](../bugs/writes-waited-for-a-save-that-failed.md).
