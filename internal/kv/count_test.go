@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
@@ -93,17 +92,19 @@ func withTooManyToVisit(t *testing.T) rig {
 	return r
 }
 
-func (r rig) expectCheapSmallReads() {
+func (r rig) expectCheapSmallReads() { r.expectSmallReadsWithin(1000) }
+
+func (r rig) expectSmallReadsWithin(work int64) {
 	r.t.Helper()
 	for _, read := range smallReads {
 		r.Tick(maxDebt)
-		if got := r.doAs(OwnerOf("alice"), read); got.GetRange().GetCount() != 20_000 || r.spentReading.work > 1000 {
+		if got := r.doAs(OwnerOf("alice"), read); got.GetRange().GetCount() != 20_000 || r.spentReading.work > work {
 			r.t.Errorf("%v gives %.80s for %d units of work", read, show(got), r.spentReading.work)
 		}
 	}
 }
 
-func TestALeaseThatIsEndingMakesOnlyItsOwnRangesCostly(t *testing.T) {
+func TestALeaseThatIsEndingMakesNoCountCostly(t *testing.T) {
 	r := withTooManyToVisit(t)
 	r.must(grant(1, 60), grant(2, 60), leased("z", 1), leased("k0000005+", 2))
 	r.fill(500, onLease(1, 1))
@@ -114,12 +115,7 @@ func TestALeaseThatIsEndingMakesOnlyItsOwnRangesCostly(t *testing.T) {
 
 	r.must(leased("k9", 2))
 	r.expect(&pb.LeaseRevokeRequest{Id: 2}, "LEASE_ENDING")
-	for _, read := range smallReads {
-		r.Tick(maxDebt)
-		if got, all := r.as(OwnerOf("alice"), read), r.must(read).GetRange(); got != "BUSY" || all.Count != 20_000 {
-			t.Errorf("with an unswept key at its end, %v gives %.80s, and counts %d", read, got, all.Count)
-		}
-	}
+	r.expectCheapSmallReads()
 }
 
 func TestSmallReadsCountALoadedStoreOnceAndAreNeverTooLarge(t *testing.T) {
@@ -136,15 +132,50 @@ func TestSmallReadsCountALoadedStoreOnceAndAreNeverTooLarge(t *testing.T) {
 	r.expectCheapSmallReads()
 }
 
-func TestKnownBugOneUnsweptKeyMakesACountVisitItsWholeRange(t *testing.T) {
+func TestACountVisitsOnlyWhatIsLeftOfARangeThatIsEnding(t *testing.T) {
 	r := withTooManyToVisit(t)
-	r.must(grant(1, 60), leased("kz", 1))
-	r.fill(500, onLease(1, 1))
-	r.expect(&pb.LeaseRevokeRequest{Id: 1}, "LEASE_ENDING")
-	r.Tick(0)
-	var wrong error
-	if r.expect(smallReads[2], "of 20000"); r.spentReading.work > 10_000 {
-		wrong = fmt.Errorf("it took %d units of work", r.spentReading.work)
+	r.fill(200, sized("k0010000/", 1))
+	r.must(del("k0010000/", "k00100000"))
+	if len(r.Machine.endings.ranges()) != 1 {
+		t.Fatal("no range is ending")
 	}
-	knownbug.Shows(t, wrong)
+	r.expectSmallReadsWithin(8000)
+}
+
+func TestACountIsRightWhileLeasesAndRangesEnd(t *testing.T) {
+	random, quick := rand.New(rand.NewPCG(1, 2)), 0
+	key := func() string { return fmt.Sprintf("k%03d", random.IntN(400)) }
+	for range 20 {
+		r := newRig(t, Limits{SliceBytes: 2000})
+		r.TakeFormat7()
+		r.must(grant(1, 60), grant(2, 60), grant(3, 60))
+		for range 400 {
+			r.must(leased(key(), random.Int64N(4)))
+		}
+		for range 30 {
+			switch a := random.IntN(370); random.IntN(6) {
+			case 0:
+				r.do(&pb.LeaseRevokeRequest{Id: 1 + random.Int64N(3), Again: random.IntN(2) == 0})
+			case 1:
+				r.must(del(fmt.Sprintf("k%03d", a), fmt.Sprintf("k%03d", a+30)))
+			default:
+				r.must(put(key(), "v"))
+			}
+			r.Tick(0)
+			whole := getAt(key(), []string{key(), noEnd}[random.IntN(2)], int64(r.Index())-random.Int64N(8)*random.Int64N(2))
+			want := r.must(whole).GetRange().Kvs
+			slices.Reverse(want)
+			last := proto.CloneOf(whole)
+			last.Limit, last.SortOrder = 1+random.Int64N(40), pb.SortOrder_SORT_ORDER_DESCEND
+			if got := r.must(last).GetRange(); !proto.Equal(got, &pb.RangeResponse{Kvs: want[:min(len(want), int(last.Limit))], More: len(want) > int(last.Limit), Count: int64(len(want))}) {
+				t.Fatalf("%v: %d of %d keys, want %d", last, len(got.Kvs), got.Count, len(want))
+			}
+			if hidden, known := r.Machine.keys.countUnswept(records.between(last.Key, last.RangeEnd), last.Revision); known && hidden > 0 {
+				quick++
+			}
+		}
+	}
+	if quick < 100 {
+		t.Errorf("only %d counts left out unswept keys", quick)
+	}
 }

@@ -172,22 +172,6 @@ func (k *endingKeeper) wentWithRange(key []byte) bool {
 	return e != nil && e.lease == 0
 }
 
-// mayHide reports whether a client's range may have unswept keys.
-func (k *endingKeeper) mayHide(first, end []byte) bool {
-	return slices.ContainsFunc(k.all(), func(e ending) bool {
-		if e.lease == 0 {
-			return InRange(first, e.from, e.end) || InRange(e.from, first, end)
-		}
-		rows, prefix := e.rows()
-		hides := false
-		k.scan(span{slices.Concat(prefix, first), rows.to}, func(stored, _ []byte) bool {
-			hides = InRange(stored[len(prefix):], first, end)
-			return false
-		})
-		return hides
-	})
-}
-
 // liveAt reports whether a record is live, and no ending had deleted it by a revision.
 func (k *endingKeeper) liveAt(key []byte, r *Record, revision int64) bool {
 	if !k.meta.sweeping || !r.Live() {

@@ -223,7 +223,7 @@ func TestTheRecordedLogReachesMostOfTheCodeThatApplies(t *testing.T) {
 	slow.Test(t)
 	const leastPercent = 80
 	// These serve reads, or one replica's timers. Every other file counts, and so does a new one.
-	notApplying := []string{"backup", "census", "claims", "events", "lease_watch", "overtaken", "pace", "reads", "reread", "timers"}
+	notApplying := []string{"backup", "census", "claims", "count", "events", "lease_watch", "overtaken", "pace", "reads", "reread", "timers"}
 	profile, only := filepath.Join(t.TempDir(), "profile"), fmt.Sprint("TestEachRecordedLogReplaysAsItFirstRan/rules=", format.Current)
 	if output, err := exec.CommandContext(t.Context(), "go", "test", "-run", only, "-coverprofile", profile).CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)

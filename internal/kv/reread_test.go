@@ -11,12 +11,11 @@ import (
 	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
-// hideAKey leaves an unswept one under k, so that a count of those visits every key.
+// hideAKey leaves the keys under k in a range that is being swept, so that a count of those that follow visits each.
 func (r rig) hideAKey() {
 	r.TakeFormat7()
-	r.must(grant(1, 60), leased("kz", 1))
-	r.fill(14_000, onLease(1, 1))
-	r.expect(&pb.LeaseRevokeRequest{Id: 1}, "LEASE_ENDING")
+	r.fill(14_000, sized("k-", 1))
+	r.must(del("k-", "l"))
 }
 
 func TestAFlipBetweenAChunksProofAndTheReplysChecksumChangesNoAnswer(t *testing.T) {
@@ -29,8 +28,8 @@ func TestAFlipBetweenAChunksProofAndTheReplysChecksumChangesNoAnswer(t *testing.
 	} {
 		r := newRig(t, Limits{})
 		r.must(put("k", "open"))
-		r.fill(70_000, sized("k", 50))
 		r.hideAKey()
+		r.fill(70_000, sized("k", 50))
 		want := r.Read(encoded(request))
 		r.Tick(0)
 		value, flipped := r.Machine.keys.current(text("k")).Value, false
@@ -49,8 +48,8 @@ func TestAFlipBetweenAChunksProofAndTheReplysChecksumChangesNoAnswer(t *testing.
 // So a search finds the chunk that is being counted.
 func TestAFlipBetweenAChunksProofAndItsCountChangesNoAnswer(t *testing.T) {
 	r := newRigWithChunks(t, Limits{}, 4096)
-	r.fill(70_000, sized("k", 1))
 	r.hideAKey()
+	r.fill(70_000, sized("k", 1))
 	request := encoded(&pb.RangeRequest{Key: text("k"), RangeEnd: text("l"), Limit: 1})
 	want := r.Read(request)
 	var keys [][]byte

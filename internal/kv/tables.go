@@ -77,8 +77,10 @@ func (s span) meets(r merkle.Range) bool {
 }
 
 // within is the part of a span whose keys have a prefix, which begins with a table.
-func (s span) within(prefix []byte) span {
-	return span{slices.MaxFunc([][]byte{s.from, prefix}, bytes.Compare), slices.MinFunc([][]byte{s.to, afterPrefix(prefix)}, bytes.Compare)}
+func (s span) within(prefix []byte) span { return s.clip(span{prefix, afterPrefix(prefix)}) }
+
+func (s span) clip(other span) span {
+	return span{slices.MaxFunc([][]byte{s.from, other.from}, bytes.Compare), slices.MinFunc([][]byte{s.to, other.to}, bytes.Compare)}
 }
 
 func (t table) append(key []byte, numbers ...int64) []byte {
