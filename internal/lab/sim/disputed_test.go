@@ -113,3 +113,28 @@ func TestWrongClocksBesideAMajorityThatAgreesDelayNoEpoch(t *testing.T) {
 		g.Revive()
 	})
 }
+
+// The wait is a quarter longer than the clocks are apart. Up to 10 s of it pass with no word of a dispute.
+func TestJudgeOfOrdersAllowsTheWaitForClocksThatAreApart(t *testing.T) {
+	type order struct {
+		apart, ignored time.Duration
+		fails          bool
+	}
+	variants(t, Options{Replicas: 3}, map[string]order{
+		"6.6s apart":               {apart: 6600 * time.Millisecond},
+		"7.9s apart":               {apart: 7900 * time.Millisecond},
+		"8.5s apart":               {apart: 8500 * time.Millisecond},
+		"9s late, and 2s apart":    {2 * time.Second, 9 * time.Second, true},
+		"12s late, and 6.6s apart": {6600 * time.Millisecond, 12 * time.Second, true},
+	}, func(g *stage, o order) {
+		put, dead := g.Put("feeder/7"), g.nodes[0]
+		g.Blackout(dead)
+		g.nodes[1].clockOffset += protocol.Time(o.apart.Microseconds())
+		g.Start(g.nodes[1:]...)
+		g.after(o.ignored, func() { g.keepOrdering(seatsOf(dead), g.nodes...) })
+		fails := g.staysInDoubt()
+		g.Demand(fails == o.fails, "the judge says that the group stays in doubt: %v", fails)
+		g.ConvergesWithin(3 * time.Second)
+		g.Reads(put)
+	})
+}

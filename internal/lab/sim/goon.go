@@ -84,14 +84,34 @@ func (g *Group) disputesClocks() bool {
 	return says && right < g.majority()
 }
 
+// waitForDispute returns how long an epoch may wait because the present clocks are apart: by Lemma 9, a quarter
+// longer than that. The group calls it a dispute only if that is beyond the grace.
+func (g *Group) waitForDispute() time.Duration {
+	var clocks []protocol.Time
+	for _, n := range g.nodes {
+		if n.up() {
+			clocks = append(clocks, n.clock())
+		}
+	}
+	if slices.Sort(clocks); len(clocks) < g.majority() {
+		return 0
+	}
+	// The clocks that are left out of a majority delay nothing.
+	apart := min(clocks[g.majority()-1]-clocks[(len(clocks)-1)/2], 8*protocol.Second)
+	return time.Duration(apart) * time.Microsecond * 5 / 4
+}
+
 // staysInDoubt judges a group that is being ordered to go on, from the end of its faults.
 func (g *Group) staysInDoubt() bool {
 	led := func() bool { return g.leader() != nil }
 	// A wait for the clocks counts from a start or from the loss of the leader, and both are past.
-	latest := g.now + clockGrace + 3*time.Second
+	began := g.now
 	// Packets of the dead may still have been on their way, and each is a sign of life for 5 s.
 	g.RunUntil(5*time.Second, led)
-	awaitsClocks := slices.ContainsFunc(g.nodes, func(n *node) bool { return n.up() && n.waitForClocks() > 0 })
+	latest := began + g.waitForDispute() + 3*time.Second
+	if slices.ContainsFunc(g.nodes, func(n *node) bool { return n.up() && n.waitForClocks() > 0 }) {
+		latest = began + clockGrace + 3*time.Second
+	}
 	_, inDoubt := g.converge()
 	switch {
 	case !inDoubt:
@@ -101,7 +121,7 @@ func (g *Group) staysInDoubt() bool {
 			n.clockOffset = 0
 		}
 		_, inDoubt = g.converge()
-	case awaitsClocks && g.now < latest && g.RunUntil(latest-g.now, led):
+	case g.now < latest && g.RunUntil(latest-g.now, led):
 		_, inDoubt = g.converge()
 	}
 	return inDoubt
