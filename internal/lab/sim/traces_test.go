@@ -19,7 +19,19 @@ func TestHoldersThatAreKilledJustAfterAWriteHaveProofOfItsLoss(t *testing.T) {
 	}
 }
 
+// A watch is fed with results that have no ticket. They wait for a trace as replies do.
+func TestHoldersThatAreKilledJustAfterAnEventHaveProofOfItsLoss(t *testing.T) {
+	variants(t, Options{Replicas: 3}, map[string]int{"a holder has the watch": 0, "the machine that goes back has it": 1}, func(g *stage, origin int) {
+		killHolders(g, origin, func(answer *protocol.Answer) bool { return answer.Ticket == 0 })
+	})
+}
+
 func killHoldersAtTheAnswer(g *stage, origin int) {
+	killHolders(g, origin, func(answer *protocol.Answer) bool { return answer.Ticket != 0 })
+}
+
+// killHolders has a bare majority take a write, and kills all but one as soon as a result shows it. The last goes back in time.
+func killHolders(g *stage, origin int, shows func(*protocol.Answer) bool) {
 	g.AllowResets()
 	g.Put("feeder/7")
 	g.ConvergesWithin(time.Second)
@@ -28,15 +40,16 @@ func killHoldersAtTheAnswer(g *stage, origin int) {
 	holders, before := without(cast[:g.majority()], machine), machine.clone()
 	g.oldRunDir = machine.runDir.Clone()
 	g.CutOff(cast[g.majority():]...)
-	g.onMail = func(_ *node, mail any) {
-		if answer, ok := mail.(protocol.Answer); ok && answer.Ticket != 0 {
-			g.onMail = nil
+	put := g.put(cast[origin], "feeder/7")
+	g.onMail = func(n *node, mail any) {
+		if answer, ok := mail.(protocol.Answer); ok && n == cast[origin] && shows(&answer) {
+			g.onMail, put.stamp = nil, stamp{answer.State.Epoch, answer.State.Index}
 			for _, n := range holders {
 				g.after(0, n.kill)
 			}
 		}
 	}
-	put := g.await(g.put(cast[origin], "feeder/7"))
+	g.Demand(g.RunUntil(time.Second, func() bool { return g.onMail == nil }), "nothing shows %v", put)
 	g.CutOff(holders...)
 	g.restoreWithMemory(machine, before)
 	g.ConvergesWithin(bound)
