@@ -12,3 +12,5 @@
 The second set no longer fails for a kind that has only become rarer. A plot that aims at `salvaged-part` would be the better cure, and has not been written.
 
 **Wrong guesses.** That 3,000 seeds are enough for any draw.
+
+**Since then.** [Each rare kind has a plot](aim-a-plot-at-each-rare-reset.md), and the gate no longer goes on.

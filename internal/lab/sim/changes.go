@@ -66,10 +66,7 @@ func (s *storm) wreck() time.Duration {
 		}
 	}
 	if now := dawn + protocol.Time(s.now.Microseconds()); s.insaneClocks != 0 && timeline.Era(s.clients.newest.epoch) > now.Seconds() {
-		if err := r.checkAcrossRollCalls(s.clients.history); err != nil {
-			s.fail("%w", err)
-		}
-		r.judgeFrom = never
+		s.stopJudging()
 		defer s.judgeAfresh()
 	}
 	return next.blowOver()

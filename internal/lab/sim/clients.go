@@ -149,6 +149,7 @@ func (g *Group) onFrontend(n *node, mail any) {
 		}
 	case protocol.Answer:
 		g.operator.onAnswer(&mail)
+		g.mix.onAnswer(&mail)
 		if o := g.end(n, mail.Ticket); o != nil && len(mail.Replies) == 1 {
 			n.latency = pace.Average(n.latency, o.ended-o.began)
 			g.onReply(o, mail.Replies[0], &mail.Seal)
@@ -173,7 +174,9 @@ func (g *Group) onReply(o *operation, reply []byte, seal *protocol.Seal) {
 		return // the request was corrupted before it was in a batch
 	}
 	if response.Error != pb.Error_ERROR_NONE {
-		if response.Error != pb.Error_ERROR_CHECKSUM && g.checker.judgeFrom <= o.began {
+		if response.Error == pb.Error_ERROR_BUSY && g.mix != nil && g.mix.restored != nil {
+			o.outcome = refused
+		} else if response.Error != pb.Error_ERROR_CHECKSUM && g.checker.judgeFrom <= o.began {
 			g.fail("%v gets the error %v", o, response.Error)
 		}
 		return
@@ -188,6 +191,10 @@ func (g *Group) onReply(o *operation, reply []byte, seal *protocol.Seal) {
 	if o.began >= g.checker.judgeFrom {
 		c.newest = stamp{max(c.newest.epoch, o.stamp.epoch), max(c.newest.index, o.stamp.index)}
 	}
+	c.keepSeal(seal)
+}
+
+func (c *clients) keepSeal(seal *protocol.Seal) {
 	if seal.Epoch > c.seal.Epoch || seal.Epoch == c.seal.Epoch && seal.Position > c.seal.Position {
 		c.seal = *seal
 	}

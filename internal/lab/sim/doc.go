@@ -19,10 +19,19 @@
 //	storm.go, faults.go         random faults
 //	conspire.go, scenarios.go   scripted sequences of faults on a minority
 //	majority_scenarios.go       scripted sequences that corrupt a majority
+//	rare_scenarios.go           scripted sequences that end in the rare kinds of reset
 //	strain.go                   faults under a heavy load
 //	scramble.go, forge.go       corruption, without and with valid checksums
 //	walk.go, dump.go            reaching into a replica by reflection, and printing its state
 //	campaign.go, worker.go      many seeds; summary.go adds up their results
+//
+// The seeds from [FirstMixed] on have further clients, which send every kind of request:
+//
+//	mixed.go, mixed_requests.go   how they send, and what
+//	mixed_keys.go                 no deleted key is seen, nor any two states at one revision
+//	mixed_leases.go               no lease ends early
+//	mixed_counters.go             an addition applies once
+//	mixed_copies.go               a backup has the state of its index, and a restore brings that back
 //
 // Most tests script one sequence of faults with the helpers in vocabulary_test.go. The command
 // in mutants plants bugs in the source, to show that the seeds catch them.

@@ -156,6 +156,9 @@ func newNode(g *Group, seat protocol.Seat, seats int) *node {
 		Savepoints: replica.Savepoints{From: 1, Chunks: 12},
 	}
 	n.config.WAL.Run = n.runDir
+	if g.mix != nil {
+		g.mix.configure(n)
+	}
 	ticket := true
 	n.config.FirstStart = func() (first bool) {
 		first, ticket = ticket && n.config.WAL.Boot == 0, false

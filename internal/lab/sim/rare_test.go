@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
@@ -19,14 +18,7 @@ func TestRollCallThatCannotSucceedEndsInAReset(t *testing.T) {
 		g.AllowUntracedLoss()
 		g.checker.judgeFrom = never
 		g.Blackout()
-		forged.rewriteDisk(func(mark *protocol.Mark, _ []protocol.Record) []protocol.Record {
-			e := &mark.Head
-			e.Position, e.Prev, e.Batches = e.Position+5, checksum.Hash{1}, nil
-			mark.Anchor.Position, mark.Anchor.Entry = e.Position-1, e.Prev
-			g.certify(e)
-			g.signer(forged.seat).SignMark(mark)
-			return []protocol.Record{{Entry: *e}}
-		})
+		g.forgeRootlessLog(forged)
 		g.Start(g.nodes...)
 		g.ConvergesWithin(bound)
 		g.Demand(g.checker.notices[protocol.NoticeResetHopeless] == 1, "it came back by %v", g.checker.notices)

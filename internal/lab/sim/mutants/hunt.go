@@ -52,18 +52,20 @@ func (h *hunter) hunt(m *mutant) catch {
 	if out, err := h.goTool("build", "-overlay", overlay, "-ldflags", "-s -w", "-o", program, "./internal/lab/sim/mutants"); err != nil {
 		return catch{err: fmt.Errorf("it does not build: %s", out)}
 	}
-	if err := h.checkSubtle(program); err != nil && !m.blunt {
-		return catch{err: err}
+	if !m.blunt {
+		if err := h.checkSubtle(m, program); err != nil {
+			return catch{err: err}
+		}
 	}
 	return h.search(m, program)
 }
 
 // checkSubtle refuses a mutant that fails without any fault, since catching that
 // would show nothing.
-func (h *hunter) checkSubtle(program string) error {
+func (h *hunter) checkSubtle(m *mutant, program string) error {
 	h.cores <- struct{}{}
 	defer func() { <-h.cores }()
-	for seed, left := h.from, 3; left > 0; seed++ {
+	for seed, left := m.firstSeed+h.from, 3; left > 0; seed++ {
 		if sim.ClassOf(seed, sim.SizeOf(seed)) != sim.Quiet {
 			continue
 		}
@@ -120,7 +122,7 @@ func (h *hunter) search(m *mutant, program string) (c catch) {
 		defer mu.Unlock()
 		return h.all || c.seed == 0
 	}
-	for seed := h.from; seed < h.from+h.budget && wanted(); seed++ {
+	for seed := m.firstSeed + h.from; seed < m.firstSeed+h.from+h.budget && wanted(); seed++ {
 		if m.class != "" && sim.ClassOf(seed, sim.SizeOf(seed)) != m.class {
 			continue
 		}

@@ -109,9 +109,9 @@ func (h *hunter) report(mutants []*mutant, catches []catch) (err error) {
 		case m.test != "":
 			seeds = "a test"
 		case h.all:
-			seeds = fmt.Sprintf("%d (%d hits and %d strays in %d)", c.seed-h.from+1, c.hits, len(c.otherFailures), c.ran)
+			seeds = fmt.Sprintf("%d (%d hits and %d strays in %d)", c.seed-m.firstSeed-h.from+1, c.hits, len(c.otherFailures), c.ran)
 		default:
-			seeds = fmt.Sprint(c.seed - h.from + 1)
+			seeds = fmt.Sprint(c.seed - m.firstSeed - h.from + 1)
 		}
 		fmt.Fprintf(table, "%s\t%s\t%.120s\n", m.name, seeds, c.failure)
 	}

@@ -33,6 +33,8 @@ type mutant struct {
 	name, title string
 	// class, if set, spares the runner the seeds of other classes.
 	class sim.Class
+	// firstSeed is added to every seed. The field "seeds: mixed" sets it.
+	firstSeed uint64
 	// blunt excuses it, for the reason given, from passing the seeds without faults.
 	blunt bool
 	// test names a package whose tests are to fail, in place of the simulator.
@@ -64,6 +66,8 @@ func parse(name, text string) (m *mutant, err error) {
 		switch word, rest, _ := strings.Cut(line, " "); {
 		case word == "class:":
 			m.class = sim.Class(rest)
+		case line == "seeds: mixed":
+			m.firstSeed = sim.FirstMixed
 		case word == "blunt:":
 			m.blunt = true
 		case word == "test:":
