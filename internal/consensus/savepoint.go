@@ -9,7 +9,7 @@ import (
 
 // A savepoint is a state that a replica has saved for itself, so that its next load need neither read the
 // whole anchor nor replay the log since. It is a hint. It is written only once the state is sealed,
-// and resumed only if its entry is on the chain. From then on it is a state like any other: if it proves
+// and resumed only if its entry is on the chain, and no salvage follows it. From then on it is a state like any other: if it proves
 // wrong or incomplete, the anchor is loaded.
 
 // presume judges a report that the checkpointer has made from its map, before it has read its files. The
@@ -58,11 +58,20 @@ func (n *Node) savepoint() Checkpoint {
 }
 
 // resumable returns a savepoint if it is the anchor or the state of an entry of the chain, and else zero.
+// An epoch that goes on from a salvage gives the entries before it other states than they first had.
 func (l *chainLog) resumable(savepoint Checkpoint) Checkpoint {
-	if savepoint == l.anchor || savepoint.Position > l.anchor.Position && l.has(savepoint.Position, savepoint.Entry) {
+	if savepoint == l.anchor {
 		return savepoint
 	}
-	return Checkpoint{}
+	if savepoint.Position <= l.anchor.Position || !l.has(savepoint.Position, savepoint.Entry) {
+		return Checkpoint{}
+	}
+	for position := savepoint.Position + 1; l.at(position) != nil; position++ {
+		if l.at(position).Reset.Salvaged {
+			return Checkpoint{}
+		}
+	}
+	return savepoint
 }
 
 // sealedLoad says up to which position the states of a load may become savepoints.
