@@ -3,6 +3,7 @@ package change
 import (
 	"bytes"
 	"fmt"
+	"strings"
 
 	"github.com/keelhaul/keelhaul/internal/config/manifest"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
@@ -59,7 +60,27 @@ func (c *Change) gatherPledges(proposal []byte) (awaited string) {
 	}
 	given := c.pledgesIn(c.Group.Pledge(proposal, voters))
 	if pledged := given.to(proposal); !members.IsMajority(pledged) {
-		return fmt.Sprintf("%d of the voters to pledge themselves to the change, in keys/rN.kept; %s have not", members.Majority(), Names(members.Seats()&^pledged))
+		return fmt.Sprintf("%d of the voters to pledge themselves to the change; %s have not: %s", members.Majority(), Names(members.Seats()&^pledged), given.whyNot(members.Seats()&^pledged, c.Obeying))
 	}
 	return ""
+}
+
+// whyNot says what keeps some voters from the pledge that they were asked for.
+func (p *pledges) whyNot(voters, asked protocol.Seats) string {
+	var rivals protocol.Seats
+	for seat := range voters.Each() {
+		if p[seat] != nil {
+			rivals = rivals.With(seat)
+		}
+	}
+	var causes []string
+	add := func(seats protocol.Seats, cause string) {
+		if seats != 0 {
+			causes = append(causes, Names(seats)+" "+cause)
+		}
+	}
+	add(voters&^asked, "must come back")
+	add(voters&asked&^rivals, "cannot read or write keys/rN.kept, or must be upgraded")
+	add(rivals, "stay pledged to another that was cut short; if no voter is away but the dead, delete keys/rN.kept/*.pledge on each that runs")
+	return strings.Join(causes, "; ")
 }
