@@ -3,12 +3,14 @@
 package members
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -29,7 +31,13 @@ const (
 )
 
 // call is the body of a POST to either path. It may be empty.
-type call struct{ Text, Version, Pledge []byte }
+type call struct{ Text, Sealed, Version, Pledge []byte }
+
+// A reply is that at TellPath. The next call may be sealed for its Recipient.
+type reply struct {
+	change.Report
+	Recipient []byte
+}
 
 const (
 	callTimeout = 2 * time.Second
@@ -55,9 +63,10 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	case r.URL.Path == TellPath:
 		h.Config.Adopt(c.Text)
+		h.Config.Adopt(h.Config.Unseal(c.Sealed))
 		report := h.Report()
 		report.Pledge = h.Config.Pledge(c.Pledge)
-		answer = report
+		answer = reply{report, h.Config.Recipient()}
 	case len(c.Text) > 0 && h.Config.Manifest().Proposed(c.Text, h.Config.AuthorityKey) == nil:
 		http.Error(w, "the authority has not proposed that as the next manifest", http.StatusForbidden)
 		return
@@ -96,21 +105,37 @@ type Group struct {
 
 // Tell implements [change.Group].
 func (g *Group) Tell(m *manifest.Manifest, to []manifest.Member) [protocol.MaxSeats]*change.Report {
-	return g.tellEach(to, func(member manifest.Member) call { return call{Text: m.TextFor(member.Seat, member.Tenure)} })
+	return g.tellEach(to, func(member manifest.Member) (*reply, error) {
+		text := m.TextFor(member.Seat, member.Tenure)
+		if bytes.Equal(text, m.Public()) || strings.HasPrefix(g.Group.URL(g.Group.AddressesOf(member).Client), "https:") {
+			return g.tell(member, call{Text: text})
+		}
+		first, err := g.tell(member, call{})
+		if err != nil || len(first.Recipient) == 0 { // An earlier program gets secrets only from its peers.
+			return first, err
+		}
+		sealed, err := g.Seal(text, member, first.Recipient)
+		if err != nil {
+			return nil, err
+		}
+		return g.tell(member, call{Sealed: sealed})
+	})
 }
 
 // Pledge implements [change.Group].
 func (g *Group) Pledge(proposal []byte, to []manifest.Member) [protocol.MaxSeats]*change.Report {
-	return g.tellEach(to, func(manifest.Member) call { return call{Pledge: proposal} })
+	return g.tellEach(to, func(member manifest.Member) (*reply, error) { return g.tell(member, call{Pledge: proposal}) })
 }
 
-func (g *Group) tellEach(to []manifest.Member, what func(manifest.Member) call) (reports [protocol.MaxSeats]*change.Report) {
+func (g *Group) tellEach(to []manifest.Member, tell func(manifest.Member) (*reply, error)) (reports [protocol.MaxSeats]*change.Report) {
 	var telling sync.WaitGroup
 	failures := make([]error, len(to))
 	for i, member := range to {
 		telling.Go(func() {
-			if reports[member.Seat], failures[i] = g.tell(member, what(member)); failures[i] != nil {
-				failures[i] = fmt.Errorf("%v: %w", member.Seat, failures[i])
+			if answer, err := tell(member); err != nil {
+				failures[i] = fmt.Errorf("%v: %w", member.Seat, err)
+			} else {
+				reports[member.Seat] = &answer.Report
 			}
 		})
 	}
@@ -121,8 +146,8 @@ func (g *Group) tellEach(to []manifest.Member, what func(manifest.Member) call) 
 	return reports
 }
 
-func (g *Group) tell(to manifest.Member, c call) (*change.Report, error) {
-	report := new(change.Report)
+func (g *Group) tell(to manifest.Member, c call) (*reply, error) {
+	report := new(reply)
 	if err := g.post(to, TellPath, c, report); err != nil {
 		return nil, err
 	}
