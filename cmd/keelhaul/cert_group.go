@@ -64,8 +64,16 @@ func (r *certRun) learnBeforeIssuing(clients ...string) (own, theirs *rights.Rev
 		own, err = r.Revocations()
 		return own, nil, err
 	}
-	switch own, theirs, err = r.learn(briefTimeout); {
+	unfinished, err := r.Unfinished()
+	if err != nil {
+		return nil, nil, err
+	}
+	own, theirs, err = r.learn(briefTimeout)
+	threatened := slices.IndexFunc(clients, func(name string) bool { return err == nil && !own.CoversName(unfinished, name) })
+	switch {
 	case err != nil:
+	case threatened >= 0:
+		err = fmt.Errorf("a revocation of %s has failed, but may yet take effect, and would withdraw a new certificate too; run it again first", clients[threatened])
 	case theirs == nil:
 		fmt.Fprintln(r.out, "No replica answered, so what another copy of this directory may have revoked is unknown.")
 	case slices.ContainsFunc(clients, func(name string) bool { return !theirs.CoversName(own, name) }):

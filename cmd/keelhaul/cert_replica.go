@@ -4,14 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/config/manifest/change"
 	"github.com/keelhaul/keelhaul/internal/config/rights"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/server/members"
 )
 
 func (r *certRun) revokeReplica(seat int) error {
@@ -26,6 +29,12 @@ func (r *certRun) revokeReplica(seat int) error {
 	lines, err := r.withdraw(list, &id, id.Generation > r.Group.FirstGeneration(), theirs != nil)
 	if err != nil {
 		return err
+	}
+	// A new secret voids the seals that clients hold, so a renewal, which ends with --old, gets none.
+	if !r.old {
+		if err := r.SetSecretStolen(true); err != nil {
+			return err
+		}
 	}
 	// A thief can keep the group from serving, so the list is written first, to be copied by hand.
 	if list, err = r.Revoke(lines); err != nil {
@@ -110,8 +119,32 @@ func (r *certRun) awaitInstalled(list *rights.Revocations) error {
 	}
 	fmt.Fprintf(r.out, "Revoked. %d of %d replicas refuse the withdrawn certificates of %s, and have the list among their keys.\n",
 		len(r.Group.Members())-len(silent), len(r.Group.Members()), strings.Join(revoked, ", "))
+	r.shutOut = true
 	for _, name := range silent {
 		fmt.Fprintf(r.out, "%s does not answer with good keys. If it has none yet, \"keelhaul cert renew %[1]s\" makes them; install all of %s.\n", name, r.Keys(name))
 	}
 	return nil
+}
+
+// replaceSecret takes from a thief the means to forge a seal, with which any client's certificate would force an epoch.
+// A group that needs the stolen seat in order to serve must get its new keys first, so that is no failure.
+func (r *certRun) replaceSecret() (err error) {
+	ctx, cancel := context.WithTimeout(r.ctx, replicasTimeout)
+	defer cancel()
+	c := change.Change{Group: &members.Group{Authority: r.Authority, Context: ctx, Out: io.Discard}}
+	if c.Authority, c.Latest, err = r.Manifests(); err != nil {
+		return err
+	}
+	if err = c.Survey(); err == nil {
+		err = c.Reach(change.Goal{SecretAfter: c.Latest})
+	}
+	switch {
+	case err == nil:
+		fmt.Fprintln(r.out, "The group has a new secret.")
+		return r.SetSecretStolen(false)
+	case errors.Is(err, context.DeadlineExceeded):
+		fmt.Fprintln(r.out, "The thief still has the group's secret, since too few replicas serve. Run \"keelhaul cert confirm\" once they do.")
+		return nil
+	}
+	return err
 }

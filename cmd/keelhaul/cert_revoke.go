@@ -29,6 +29,8 @@ type revoking struct {
 	report map[string]bool
 	// roleless has the names of outside authorities' clients that no role matches, which may be mistyped.
 	roleless []string
+	// orphans are the trusted intermediates that may descend from what a number revokes.
+	orphans []rights.Root
 }
 
 func (r *revoking) note(format string, args ...any) { r.report[fmt.Sprintf(format, args...)] = true }
@@ -50,7 +52,7 @@ Each replica keeps the list on its disks. It is also written to DIR/keys/rN/revo
 A replica that has that file remembers the revocation even if all disks are lost.
 
 To shut out a stolen replica, revoke it, copy "revoked" and "spare" from DIR/keys/rN/ to each
-other replica, and run "keelhaul cert confirm". Then "keelhaul cert renew" makes keys for its
+other replica, and run "keelhaul cert confirm", which replaces the secret. Then "keelhaul cert renew" makes keys for its
 replacement. See "A stolen replica" in docs/OPERATIONS.md.`,
 		Example: "  keelhaul cert revoke feeder-7 --dir north\n  keelhaul cert revoke --serial 4F2A --dir north\n  keelhaul cert revoke r3 --dir north",
 	}, v.run)
@@ -101,7 +103,7 @@ func (r *revoking) run() error {
 		fmt.Fprintln(r.out, "A number this short revokes only clients' certificates. If it is an intermediate's, its devices are still served: run this again with --issuer.")
 	}
 	if len(r.args) == 0 {
-		return nil
+		return r.reportOrphans()
 	}
 	if r.old {
 		fmt.Fprintln(r.out, "The latest certificate stays good. If you have run --old for it before, so does any that another copy has issued since.")
@@ -115,6 +117,23 @@ func (r *revoking) run() error {
 	return err
 }
 
+// reportOrphans fails if --issuer names an authority that may lie above them.
+func (r *revoking) reportOrphans() error {
+	var text strings.Builder
+	for _, root := range r.orphans {
+		fmt.Fprintf(&text, "\n  keelhaul trust remove %s    # %q, which %q has issued", fingerprintOf(root.Certificate), root.Subject, root.Issuer)
+	}
+	const doubt = "if the number is that of an intermediate above one of these, the devices below that are still served. Then run:"
+	switch {
+	case len(r.orphans) == 0:
+	case r.issuer != "" && !r.unrecorded:
+		return fmt.Errorf("but %s%s\nIf it is not, add --unrecorded", doubt, &text)
+	default:
+		fmt.Fprintf(r.out, "But %s%s\n", doubt, &text)
+	}
+	return nil
+}
+
 // amend has the group store the lines that choose returns, and then records them. Choose is told whether the list has all that the group's has.
 func (r *certRun) amend(done string, choose func(list *rights.Revocations, current bool) (map[string]uint64, error)) error {
 	own, theirs, err := r.learn(replicasTimeout)
@@ -125,6 +144,11 @@ func (r *certRun) amend(done string, choose func(list *rights.Revocations, curre
 	if err != nil {
 		return err
 	}
+	unfinished, err := r.Unfinished()
+	if err != nil {
+		return err
+	}
+	lines = rights.Union(lines, unfinished.LinesOf(r.args...))
 	list, err := r.SignList(own.Below, lines)
 	if err != nil {
 		return err
@@ -133,7 +157,13 @@ func (r *certRun) amend(done string, choose func(list *rights.Revocations, curre
 		return errors.New("the old certificates stay good, since the list of revoked certificates keeps its last room for thefts; if one is stolen, revoke without --old and issue anew")
 	}
 	// Even if the group does not serve, each replica that this reaches obeys it.
+	if err := r.SetUnfinished(rights.Union(unfinished.Below, list.LinesOf(r.args...)), own); err != nil {
+		return err
+	}
 	obeying, err := r.store(list)
+	if err != nil && !r.reached.Load() {
+		err = errors.Join(err, r.SetUnfinished(unfinished.Below, own))
+	}
 	if err != nil {
 		return fmt.Errorf("the group has not stored the list; run this again once the group serves:\n%w", err)
 	}
@@ -141,10 +171,11 @@ func (r *certRun) amend(done string, choose func(list *rights.Revocations, curre
 		// Only the group's list tells in which era another copy of this directory issues.
 		return r.amend(done, choose)
 	}
-	if _, err = r.Revoke(lines); err == nil {
-		fmt.Fprint(r.out, done, r.describeObeying(obeying))
+	if own, err = r.Revoke(lines); err != nil {
+		return err
 	}
-	return err
+	fmt.Fprint(r.out, done, r.describeObeying(obeying))
+	return r.SetUnfinished(unfinished.Below, own)
 }
 
 const unrecordedAdvice = "if it was signed by hand or in another copy of the directory, add --unrecorded"
@@ -263,6 +294,9 @@ func (r *revoking) linesOfSerials(list *rights.Revocations) (map[string]uint64, 
 		}
 		lines[rights.SerialLine(issuer, serial)] = 1
 		r.note("Revoked the serial number %s.", rights.SerialText(serial))
+		if issuer != nil || !rights.MayRecur(serial) {
+			r.orphans = list.Orphans(issuer)
+		}
 		r.onlyClients = r.onlyClients || issuer == nil && roots > 0 && rights.MayRecur(serial)
 	}
 	return lines, nil

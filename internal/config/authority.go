@@ -30,6 +30,7 @@ import (
 //	authority/revoked           the signed list, of which keys/rN/revoked are copies
 //	authority/manifest          the latest manifest, of which keys/rN/manifest are copies: see seats.go
 //	authority/reserves          see reserves.go
+//	authority/unfinished        with secret-stolen: see unfinished.go
 //	keys/NAME/                  what is handed to a client or a replica
 type Authority struct {
 	// Group is one replica's configuration, without credentials.

@@ -191,7 +191,7 @@ func (w *writer) copyAuthority(from, to string) *Authority {
 	}
 	files := os.DirFS(filepath.Join(from, "authority"))
 	w.keepError(fs.WalkDir(files, ".", func(name string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() || name == ManifestFile || name == reservesFile {
+		if err != nil || entry.IsDir() || name == ManifestFile || name == reservesFile || name == stolenFile {
 			return err
 		}
 		content, err := fs.ReadFile(files, name)

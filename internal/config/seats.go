@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/config/manifest"
@@ -213,4 +214,26 @@ func (a *Authority) writeKeys(w *writer, id identity, shared keyFiles, configura
 	w.issue(filepath.Join(keys, "peer"), a.self, peerTemplate(id, generation))
 	w.issue(filepath.Join(keys, "server"), a.self, serverTemplate(id, generation, hosts...))
 	w.saveSpare(keys, Path(a.dir, id.seat), configuration)
+}
+
+// CheckMove refuses an edit that has moved an added member in its own configuration alone. Those that
+// were written before it joined lack its entry, so a search and replace passes them by.
+func (a *Authority) CheckMove(seat int) error {
+	member, listed := a.Group.Manifest().Member(protocol.Seat(seat))
+	own, err := LoadPublic(Path(a.dir, seat))
+	if !listed || err != nil || own.Tenure != member.Tenure || own.own().Addresses == member.Addresses {
+		return nil
+	}
+	var lacking []string
+	for _, other := range a.Group.Members() {
+		c, err := LoadPublic(Path(a.dir, int(other.Seat)))
+		if err == nil && !slices.ContainsFunc(c.Replicas, func(r Replica) bool { return r.Name == own.Name && r.Tenure == own.Tenure }) {
+			lacking = append(lacking, c.Name)
+		}
+	}
+	if len(lacking) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%s has moved, but %s would look for it at %s; copy its [[replicas]] entry from %s to the end of their configurations, here and on their machines",
+		own.Name, strings.Join(lacking, ", "), member.Peer, Path(a.dir, seat))
 }

@@ -223,13 +223,18 @@ func TestConfirmExcusesOnlyTheReplicasThatAreNamedAsGone(t *testing.T) {
 	}
 }
 
-func TestKnownBugAStolenSecretAndAClientsCertificateForceAnEpoch(t *testing.T) {
+func TestTheSecretOfARevokedReplicaForcesNoEpoch(t *testing.T) {
 	g := startGroup(t, 3, true)
 	thief, meter := must(config.Load(config.Path(g.Dir(), 2))), g.issue("meter", "--read", "m/")
-	keelhaul("cert", "--dir", g.Dir(), "revoke", "r3")
+	command := []string{"revoke", "r3"}
+	eventually(t, func(context.Context) error {
+		output, _ := keelhaul(append([]string{"cert", "--dir", g.Dir()}, command...)...)
+		command = []string{"confirm"}
+		return says(errors.New(output), "has a new secret")
+	})
 	g.refuses(thief, 0, 1)
 	var wrong error
-	for began := time.Now(); wrong == nil && time.Since(began) < patience; time.Sleep(200 * time.Millisecond) {
+	for began := time.Now(); wrong == nil && time.Since(began) < 5*time.Second; time.Sleep(200 * time.Millisecond) {
 		for seat := range 2 {
 			status := cluster.ReadStatus(g.Endpoints()[seat])
 			v1.NewKeelhaulClient(g.dial(seat, meter.tls)).Present(t.Context(), forgedSeal(thief, status.Epoch))
@@ -238,7 +243,9 @@ func TestKnownBugAStolenSecretAndAClientsCertificateForceAnEpoch(t *testing.T) {
 			}
 		}
 	}
-	knownbug.MayShow(t, wrong)
+	if wrong != nil {
+		t.Error(wrong)
+	}
 }
 
 // replaceStolen revokes r3 and gives it new keys. It returns the thief's configuration, and the new one.

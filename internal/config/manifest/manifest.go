@@ -140,7 +140,7 @@ func (m *Manifest) Past(seat protocol.Seat) (used, knowsSecret bool) {
 	return false, false
 }
 
-// Each of the next three returns the manifest that follows, unsigned. None changes more than one vote,
+// Each of the next four returns the manifest that follows, unsigned. None changes more than one vote,
 // so any majority of one manifest shares a seat with any majority of the next.
 
 // Add gives a free seat to a standby.
@@ -159,6 +159,11 @@ func (m *Manifest) Promote(seat protocol.Seat) *Manifest {
 // Remove frees a seat, if it is not free already.
 func (m *Manifest) Remove(seat protocol.Seat, newSecret bool) *Manifest {
 	return m.next(m.without(seat), Step{NewSecret: newSecret})
+}
+
+// WithNewSecret keeps the members.
+func (m *Manifest) WithNewSecret() *Manifest {
+	return m.next(slices.Clone(m.Members), Step{NewSecret: true})
 }
 
 func (m *Manifest) without(seat protocol.Seat) []Member {

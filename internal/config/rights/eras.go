@@ -83,6 +83,19 @@ func (r *Revocations) CoversName(other *Revocations, name string) bool {
 	return r.oldest(name) >= other.oldest(name) && r.Below[spared] >= other.Below[spared]
 }
 
+// LinesOf returns those by which the list withdraws some names' certificates.
+func (r *Revocations) LinesOf(names ...string) map[string]uint64 {
+	lines := map[string]uint64{}
+	for _, name := range names {
+		for _, line := range []string{name, eraLine(name), sparedLine(name)} {
+			if number := r.Below[line]; number > 0 {
+				lines[line] = number
+			}
+		}
+	}
+	return lines
+}
+
 // open returns the generation from which the list withdraws none of a name's.
 func (r *Revocations) open(name string) uint64 {
 	spared := r.Below[sparedLine(name)]

@@ -126,6 +126,21 @@ func (r *Revocations) above(root Root, vouched []*x509.Certificate) (ancestors [
 	return ancestors
 }
 
+// Orphans returns the trusted intermediates that descend from an unknown authority, other than one with a certain subject.
+// If a certificate that this has issued is revoked, the list cannot tell whether they descend from that.
+func (r *Revocations) Orphans(subject []byte) (orphans []Root) {
+	for _, root := range r.policy.Roots {
+		line := append([]*x509.Certificate{root.Certificate}, r.above(root, nil)...)
+		top := line[len(line)-1]
+		if !bytes.Equal(top.RawIssuer, top.RawSubject) && !slices.ContainsFunc(line, func(c *x509.Certificate) bool {
+			return bytes.Equal(c.RawIssuer, subject) || bytes.Equal(c.RawSubject, subject)
+		}) {
+			orphans = append(orphans, root)
+		}
+	}
+	return orphans
+}
+
 func signedBy(c, issuer *x509.Certificate) bool {
 	return bytes.Equal(c.RawIssuer, issuer.RawSubject) && c.CheckSignatureFrom(issuer) == nil
 }

@@ -2,6 +2,7 @@ package change
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/config/manifest"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
@@ -13,6 +14,8 @@ type Goal struct {
 	Remove *protocol.Seat
 	// Evict asks for a secret that the removed seat has never had.
 	Evict bool
+	// SecretAfter asks for a secret that is newer than this manifest's.
+	SecretAfter *manifest.Manifest
 }
 
 // check refuses a goal that cannot be reached from a manifest.
@@ -68,6 +71,9 @@ func (g Goal) next(m *manifest.Manifest) (*manifest.Manifest, error) {
 		if _, knowsSecret := m.Past(*g.Remove); found || g.Evict && knowsSecret {
 			return m.Remove(*g.Remove, g.Evict), nil
 		}
+	}
+	if g.SecretAfter != nil && !slices.ContainsFunc(m.Steps[min(g.SecretAfter.Number(), len(m.Steps)):], func(s manifest.Step) bool { return s.NewSecret }) {
+		return m.WithNewSecret(), nil
 	}
 	return nil, nil
 }
