@@ -78,7 +78,7 @@ func connected(command *cobra.Command, action func(*run) error) *cobra.Command {
 			return advise(err)
 		}
 		defer func() { r.Close() }() // An action may replace the client.
-		return advise(action(r))
+		return advise(explainUnsigned(action(r)))
 	}
 	return command
 }

@@ -52,6 +52,9 @@ It needs the right to read every key.`,
 		if options.MaxBytes, err = roomIn(r.args[0], maxSize); err != nil {
 			return err
 		}
+		if options.Signer, err = r.signer(); err != nil {
+			return err
+		}
 		// A piece may take long on a thin link, and a second copy of it would only take longer.
 		config := r.config
 		config.HedgeAfter = 250 * time.Millisecond

@@ -52,7 +52,7 @@ var (
 func listsOf(from *source, verified *backup.Verified) ([][]byte, error) {
 	switch {
 	case from.isMirror:
-		return mirror.Revocations(from.path, from.identities)
+		return mirror.Revocations(from.path, &mirror.Reader{Identities: from.identities})
 	case !verified.HasRevocations:
 		return nil, errNoList
 	case len(verified.Revocations) == 0:

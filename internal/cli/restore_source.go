@@ -20,6 +20,7 @@ import (
 type source struct {
 	path, at      string
 	identityFiles []string
+	signed        bool
 
 	isMirror   bool
 	identities []age.Identity
@@ -30,10 +31,11 @@ type source struct {
 
 func (s *source) addFlags(command *cobra.Command) {
 	command.Flags().StringVar(&s.at, "at", "", "take a mirror's cut of this `time`: RFC 3339, \"2027-01-08 03:00\", 10m (ago), or a cut's EPOCH/INDEX")
-	s.addIdentityFlag(command)
+	s.addReadingFlags(command)
 }
 
-func (s *source) addIdentityFlag(command *cobra.Command) {
+func (s *source) addReadingFlags(command *cobra.Command) {
+	command.Flags().BoolVar(&s.signed, "signed", false, signedUsage)
 	command.Flags().StringArrayVar(&s.identityFiles, "identity", nil, "decrypt with the private key in this `file`, from age-keygen; may be repeated")
 }
 
@@ -44,6 +46,9 @@ func (s *source) prepare(path string) (err error) {
 	}
 	if s.path, s.isMirror = path, path != "-" && info.IsDir(); s.at != "" && !s.isMirror {
 		return fmt.Errorf("--at needs the directory of a mirror, and %s is a file", path)
+	}
+	if s.signed && !s.isMirror {
+		return fmt.Errorf("--signed needs the directory of a mirror, and %s is a file", path)
 	}
 	if s.identities, err = backup.Identities(s.identityFiles); err != nil {
 		return fmt.Errorf("--identity: %w", err)
@@ -72,12 +77,16 @@ func (s *source) verify(r *run, again bool) (*backup.Verified, error) {
 		if err != nil {
 			return nil, err
 		}
+		reader, err := s.readerOf(r, moment, again)
+		if err != nil {
+			return nil, err
+		}
 		held, err := moment.Hold()
 		if err != nil {
 			return nil, err
 		}
-		s.files, s.pages = append(s.files, held), moment.Pages(s.identities)
-		return interruptibly(r.ctx, func() (*backup.Verified, error) { return moment.Verify(s.identities) })
+		s.files, s.pages = append(s.files, held), moment.Pages(reader)
+		return interruptibly(r.ctx, func() (*backup.Verified, error) { return moment.Verify(reader) })
 	}
 	var err error
 	file := os.Stdin
@@ -140,7 +149,11 @@ func (s *source) printTrail(r *run, request *pb.AuditRequest) error {
 	if err != nil {
 		return err
 	}
-	records, err := interruptibly(r.ctx, func() ([]*pb.AuditRecord, error) { return moment.Audit(request, s.identities) })
+	reader, err := s.readerOf(r, moment, false)
+	if err != nil {
+		return err
+	}
+	records, err := interruptibly(r.ctx, func() ([]*pb.AuditRecord, error) { return moment.Audit(request, reader) })
 	if errors.Is(err, pb.Error_ERROR_NOT_AUDITED) {
 		return fmt.Errorf("no trail had all of these keys at %s", mirror.Time(moment.Time))
 	} else if err != nil {

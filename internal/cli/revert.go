@@ -76,7 +76,7 @@ unless you give --not-counters.`,
 	flags.StringVar(&v.from.path, "from", "", "the `directory` of the group's mirror")
 	flags.BoolVar(&v.dryRun, "dry-run", false, "list what would change, and change nothing")
 	flags.BoolVar(&v.notCounters, "not-counters", false, "say that no producer adds to the numbers there, as with setpoints")
-	v.from.addIdentityFlag(command)
+	v.from.addReadingFlags(command)
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("to"), command.MarkFlagRequired("from")))
 	return command
 }
@@ -166,12 +166,16 @@ func (v *reversion) read() (then *backup.Verified, err error) {
 }
 
 func (v *reversion) readCut(cut *mirror.Moment) (map[string]client.Entry, *backup.Verified, error) {
-	verified, err := interruptibly(v.ctx, func() (*backup.Verified, error) { return cut.Verify(v.from.identities) })
+	reader, err := v.from.readerOf(v.run, cut, true)
+	if err != nil {
+		return nil, nil, err
+	}
+	verified, err := interruptibly(v.ctx, func() (*backup.Verified, error) { return cut.Verify(reader) })
 	if err != nil {
 		return nil, nil, err
 	}
 	keys, prefix := map[string]client.Entry{}, []byte(v.prefix)
-	for page, err := range verified.Final(cut.Pages(v.from.identities)) {
+	for page, err := range verified.Final(cut.Pages(reader)) {
 		if err = cmp.Or(err, v.ctx.Err()); err != nil {
 			return nil, nil, err
 		}

@@ -88,7 +88,11 @@ func (v *reversion) traceMirror(t *touches, cut *mirror.Moment) error {
 	for key, entry := range keys {
 		leases[key] = int64(entry.Lease)
 	}
-	for piece, err := range cut.Changes(v.from.identities) {
+	reader, err := v.from.readerOf(v.run, cut, true)
+	if err != nil {
+		return err
+	}
+	for piece, err := range cut.Changes(reader) {
 		if err = cmp.Or(err, v.ctx.Err()); err != nil {
 			return err
 		}

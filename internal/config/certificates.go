@@ -62,7 +62,7 @@ func (i issued) keyPEM() ([]byte, error) {
 }
 
 func authorityTemplate(group [16]byte) *x509.Certificate {
-	return &x509.Certificate{Subject: pkix.Name{CommonName: authorityName(group)}, IsCA: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign}
+	return &x509.Certificate{Subject: pkix.Name{CommonName: authorityName(group)}, URIs: []*url.URL{&signedMirrors}, IsCA: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign}
 }
 
 // PeerName is the name in a seat's peer certificates, and in the list of revocations. No client can have it.

@@ -5,8 +5,6 @@ import (
 	"iter"
 	"time"
 
-	"filippo.io/age"
-
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
 
@@ -39,9 +37,9 @@ func (m *Moment) Reaching(at time.Time) (epoch, index uint64, found bool) {
 
 // Changes yields the pieces of changes after a cut, up to the end of its folder or a gap. Those up to any
 // later cut name every key that has changed since, but for those that their endings delete.
-func (m *Moment) Changes(identities []age.Identity) iter.Seq2[*pb.Piece, error] {
+func (m *Moment) Changes(reader *Reader) iter.Seq2[*pb.Piece, error] {
 	return func(yield func(*pb.Piece, error) bool) {
-		for next := range openAll(m.later(), identities) {
+		for next := range openAll(m.later(), reader) {
 			if !next.piece.GetScan() && !yield(next.piece, next.err) {
 				return
 			}

@@ -7,8 +7,6 @@ import (
 	"iter"
 	"runtime"
 
-	"filippo.io/age"
-
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
 
@@ -28,6 +26,9 @@ func chain(files []file) iter.Seq2[*frame, error] {
 				case err != nil:
 					ending = cmp.Or(before, err)
 				case last == nil && i == 0 || last != nil && bytes.Equal(next.Follows, last.sum) && sameCursor(next.From, last.To):
+					if next.signer = next.Signer; len(next.Signer) == 0 && last != nil {
+						next.signer = last.signer
+					}
 					if last, before = next, nil; !yield(next, nil) {
 						return
 					}
@@ -79,7 +80,7 @@ type opened struct {
 }
 
 // openAll opens frames on several cores, and yields them in order. One with an error is the last.
-func openAll(frames iter.Seq2[*frame, error], identities []age.Identity) iter.Seq[opened] {
+func openAll(frames iter.Seq2[*frame, error], reader *Reader) iter.Seq[opened] {
 	return func(yield func(opened) bool) {
 		var ahead []chan opened
 		pass := func(left int) bool {
@@ -96,7 +97,7 @@ func openAll(frames iter.Seq2[*frame, error], identities []age.Identity) iter.Se
 			go func() {
 				var piece *pb.Piece
 				if err == nil {
-					piece, err = f.open(identities)
+					piece, err = f.open(reader)
 				}
 				result <- opened{f, piece, err}
 			}()

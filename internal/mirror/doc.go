@@ -7,6 +7,7 @@
 //	files.go      the names of folders and files
 //	runs.go       the order of folders, and runs that were copied into one
 //	frames.go     a piece in a file: its label, compression and encryption
+//	signature.go  who wrote it
 //	chain.go      reading frames, of which each must follow the last
 //	ledger.go     leases and producers, which come as differences
 //	follow.go     the mirror: what it asks for next, and what it stores

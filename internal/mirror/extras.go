@@ -4,13 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"slices"
-
-	"filippo.io/age"
 )
 
 // Revocations returns the last signed list that can be read in each folder, and an error if a folder may have a later one.
 // A revocation is never taken back by going to an earlier cut, so these are not of any moment. A group merges them.
-func Revocations(dir string, identities []age.Identity) (lists [][]byte, unread error) {
+func Revocations(dir string, reader *Reader) (lists [][]byte, unread error) {
 	folders, err := listSome(dir)
 	if err != nil {
 		return nil, err
@@ -20,7 +18,7 @@ func Revocations(dir string, identities []age.Identity) (lists [][]byte, unread 
 		if unread = errors.Join(unread, err); last == nil {
 			continue
 		}
-		if piece, err := last.open(identities); err != nil {
+		if piece, err := last.open(reader); err != nil {
 			unread = errors.Join(unread, err)
 		} else {
 			lists = append(lists, piece.Cut.GetRevocations())

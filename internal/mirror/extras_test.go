@@ -23,7 +23,7 @@ func (s *site) revokes(list string) {
 
 func (s *site) hasLists(identities []age.Identity, whole bool, want ...string) {
 	s.t.Helper()
-	lists, err := Revocations(s.Dir, identities)
+	lists, err := Revocations(s.Dir, &Reader{Identities: identities})
 	if (err == nil) != whole || !slices.EqualFunc(lists, want, func(a []byte, b string) bool { return string(a) == b }) {
 		s.t.Fatalf("%q and %v, want %q", lists, err, want)
 	}

@@ -3,6 +3,7 @@ package mirror
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -43,6 +44,8 @@ type Options struct {
 	MaxBytes int64
 	// Recipients can decrypt. Without any, nothing is encrypted.
 	Recipients []age.Recipient
+	// Signer may be nil, and nothing is then signed.
+	Signer *tls.Certificate
 	// Fatal reports whether an error of Ask will last until somebody acts. That ends a mirror which has had no answer yet,
 	// and one that is Restarted whenever it ends, perhaps with new keys.
 	Fatal     func(error) bool
@@ -198,14 +201,21 @@ func (f *follower) resume() error {
 		saved = time.Now().Add(-age)
 		f.saved.Store(&saved)
 	}
-	// The last frames may have new recipients while the base does not.
+	// The last frames may have new recipients, or signatures, while the base does not.
 	since, opening, recipients := current.files[latest.closes:], current.files[latest.opens].label(), hashOf(f.Recipients)
-	if !slices.ContainsFunc(since, func(one file) bool { return one.kind == opensBase || one.label().GetRecipients() != recipients }) &&
-		f.restorable && opening != nil {
+	if !slices.ContainsFunc(since, func(one file) bool {
+		return one.kind == opensBase || one.label().GetRecipients() != recipients || f.leftUnsigned(one)
+	}) &&
+		f.restorable && opening != nil && !f.leftUnsigned(current.files[latest.opens]) {
 		f.next, f.base, f.baseBegan = goesOn, current.files[latest.opens].number, ranOf(opening.RanMillis)
 		f.baseBytes, f.cutBytes = sizeOf(current.files[latest.opens:latest.closes]), sizeOf(since)
 	}
 	return nil
+}
+
+// leftUnsigned reports whether a file lacks the signatures that this mirror gives.
+func (f *follower) leftUnsigned(one file) bool {
+	return f.Signer != nil && len(one.label().GetSignature()) == 0
 }
 
 func (f *follower) noteDamage(err error) {
@@ -406,7 +416,10 @@ func (f *follower) store(a *arrival, k kind) error {
 		label.Cut, label.Keys, label.HasRevocations, f.cutStored = true, cut.Summary.GetKeys(), len(cut.Revocations) > 0, a.answered.ran
 	}
 	label.HasEndings, label.Unswept, label.AheadMillis = len(a.Endings) > 0, a.Cut.GetUnswept(), a.ahead().Milliseconds()
-	next, encoded, err := newFrame(label, a.wrapped, f.Recipients)
+	if f.Signer != nil && (k == opensBase || f.tip.Load() == nil) {
+		label.Signer = f.Signer.Leaf.Raw
+	}
+	next, encoded, err := newFrame(label, a.wrapped, f.Recipients, f.Signer)
 	if err == nil {
 		err = f.append(next, encoded, k)
 	}

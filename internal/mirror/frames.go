@@ -3,6 +3,7 @@ package mirror
 import (
 	"bufio"
 	"bytes"
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -43,9 +44,11 @@ func damage(path, format string, args ...any) error {
 type frame struct {
 	*pb.Label
 	// sum is the label's checksum, by which the next frame names this one.
-	sum  []byte
-	body []byte
-	path string
+	sum        []byte
+	head, body []byte
+	// signer is the latest certificate in the chain.
+	signer []byte
+	path   string
 }
 
 func (f *frame) time() time.Time { return time.UnixMilli(f.Millis).UTC() }
@@ -57,7 +60,7 @@ func (f *frame) idle() bool { return f.Cut && sameCursor(f.From, f.To) }
 func (f *frame) asked() time.Time { return time.UnixMilli(f.Millis - max(f.TookMillis, 0)).UTC() }
 
 // newFrame fills in the rest of a label, and returns the bytes to write.
-func newFrame(label *pb.Label, wrapped []byte, recipients []age.Recipient) (_ *frame, encoded []byte, _ error) {
+func newFrame(label *pb.Label, wrapped []byte, recipients []age.Recipient, signer *tls.Certificate) (_ *frame, encoded []byte, _ error) {
 	body := snappy.Encode(nil, wrapped)
 	if label.Recipients = hashOf(recipients); label.Recipients != 0 {
 		var sealed bytes.Buffer
@@ -73,6 +76,10 @@ func newFrame(label *pb.Label, wrapped []byte, recipients []age.Recipient) (_ *f
 	ofBody := checksum.Of(body)
 	label.Size, label.Checksum = uint32(len(body)), ofBody[:]
 	head, _ := label.MarshalVT()
+	head, err := sign(head, body, signer)
+	if err != nil {
+		return nil, nil, err
+	}
 	sum := checksum.Of(head)
 	sizes := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, uint32(len(head))), ^uint32(len(head)))
 	return &frame{Label: label, sum: sum[:]}, slices.Concat(sizes, head, sum[:], body), nil
@@ -86,10 +93,13 @@ func hashOf(recipients []age.Recipient) (hash uint64) {
 }
 
 // open returns a frame's piece, once that has the group's checksum and is what the label says.
-func (f *frame) open(identities []age.Identity) (*pb.Piece, error) {
+func (f *frame) open(reader *Reader) (*pb.Piece, error) {
+	if err := reader.checkSignature(f); err != nil {
+		return nil, err
+	}
 	body := f.body
 	if f.Recipients != 0 {
-		plain, err := backup.Decrypt(bytes.NewReader(body), identities)
+		plain, err := backup.Decrypt(bytes.NewReader(body), reader.identities())
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", f.path, err)
 		}
@@ -225,7 +235,7 @@ func (r *frameReader) head() *frame {
 		return nil
 	}
 	head, f := r.bytes(int(size)), &frame{Label: new(pb.Label), path: r.path}
-	f.sum = r.bytes(pb.ChecksumSize)
+	f.head, f.sum = head, r.bytes(pb.ChecksumSize)
 	r.require(hasSum(head, f.sum) && f.UnmarshalVT(head) == nil && f.Size <= largestPiece)
 	return f
 }

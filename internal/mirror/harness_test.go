@@ -3,6 +3,7 @@ package mirror
 import (
 	"bytes"
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -30,9 +31,10 @@ import (
 type site struct {
 	t *testing.T
 	Options
-	figures    *Figures
-	identities []age.Identity
-	stop       func()
+	figures     *Figures
+	identities  []age.Identity
+	authorities *x509.CertPool
+	stop        func()
 
 	mutex    sync.Mutex
 	machine  *kv.Machine
@@ -205,11 +207,12 @@ func (s *site) read(at time.Time) (time.Time, error) {
 	if err != nil {
 		return time.Time{}, err
 	}
-	verified, err := moment.Verify(s.identities)
+	reader := &Reader{Identities: s.identities, Authorities: s.authorities}
+	verified, err := moment.Verify(reader)
 	if err != nil {
 		return time.Time{}, err
 	}
-	got := must(contentOf(verified.Final(moment.Pages(s.identities))))
+	got := must(contentOf(verified.Final(moment.Pages(reader))))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if want := s.states[[2]int64{moment.Time.UnixMilli(), int64(moment.Index)}]; !slices.Equal(got, want) || !at.IsZero() && moment.Time.After(at) {

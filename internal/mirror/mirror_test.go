@@ -263,7 +263,7 @@ func TestAPieceThatWasAlteredBeforeItWasStoredIsRefused(t *testing.T) {
 			last := s.files()[len(s.files())-1]
 			for f := range last.frames() {
 				piece := must(f.open(nil))
-				_, encoded, _ := newFrame(f.Label, alter(piece, kvapi.WrapPiece(piece)), nil)
+				_, encoded, _ := newFrame(f.Label, alter(piece, kvapi.WrapPiece(piece)), nil, nil)
 				edit(last.path, func([]byte) []byte { return append([]byte(title), encoded...) })
 				break
 			}

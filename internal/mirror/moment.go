@@ -10,8 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"filippo.io/age"
-
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/kv/backup"
 	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
@@ -55,7 +53,7 @@ func Keys(count int64, unswept bool) string {
 }
 
 // pieces yields those from the start of the base to the cut, or ends with an error.
-func (m *Moment) pieces(identities []age.Identity) iter.Seq[opened] {
+func (m *Moment) pieces(reader *Reader) iter.Seq[opened] {
 	return openAll(func(yield func(*frame, error) bool) {
 		for next, err := range chain(m.files) {
 			if !yield(next, err) || err != nil || bytes.Equal(next.sum, m.last.sum) {
@@ -63,23 +61,23 @@ func (m *Moment) pieces(identities []age.Identity) iter.Seq[opened] {
 			}
 		}
 		yield(nil, damage(m.Folder, "the files have changed since they were checked"))
-	}, identities)
+	}, reader)
 }
 
 // Pages returns the cut as a backup, in which a key may come many times. It checks that each piece is as the group
 // sent it, that none is missing, and that the leases and producers have the group's sums.
-func (m *Moment) Pages(identities []age.Identity) backup.Pages {
+func (m *Moment) Pages(reader *Reader) backup.Pages {
 	return func(yield func(*pb.Page, error) bool) {
 		var state replay
 		for _, f := range m.withEndings {
-			piece, err := f.open(identities)
+			piece, err := f.open(reader)
 			if err != nil {
 				yield(nil, err)
 				return
 			}
 			state.endings = append(state.endings, piece.Endings...)
 		}
-		for next := range m.pieces(identities) {
+		for next := range m.pieces(reader) {
 			page, err := state.add(next, m.last.sum)
 			if err != nil && !state.lastGood.IsZero() && errors.Is(err, ErrDamaged) {
 				err = fmt.Errorf("%w\nThe last time before that which can be had is %s", err, Time(state.lastGood))
@@ -157,11 +155,11 @@ func (r *replay) dropEnded(pairs []*pb.KeyValue) {
 }
 
 // Verify is [backup.VerifyPages]. A cut's size must be just what the group had counted, unless that was clearing keys away.
-func (m *Moment) Verify(identities []age.Identity) (*backup.Verified, error) {
+func (m *Moment) Verify(reader *Reader) (*backup.Verified, error) {
 	if m.Unswept() {
-		return backup.Recount(m.Pages(identities))
+		return backup.Recount(m.Pages(reader))
 	}
-	verified, err := backup.VerifyPages(m.Pages(identities))
+	verified, err := backup.VerifyPages(m.Pages(reader))
 	if err == nil && verified.Bytes != verified.DataBytes {
 		return nil, damage(m.Folder, "the cut has %d bytes, and the group had %d", verified.Bytes, verified.DataBytes)
 	}

@@ -7,14 +7,12 @@ import (
 	"maps"
 	"slices"
 
-	"filippo.io/age"
-
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 // Audit answers a request as the group would have at the cut, but in one page.
-func (m *Moment) Audit(r *pb.AuditRequest, identities []age.Identity) (records []*pb.AuditRecord, _ error) {
+func (m *Moment) Audit(r *pb.AuditRequest, reader *Reader) (records []*pb.AuditRecord, _ error) {
 	// Of a record that is not wanted only the time is kept, for the sake of gaps.
 	type row struct {
 		earliest, latest int64
@@ -29,7 +27,7 @@ func (m *Moment) Audit(r *pb.AuditRequest, identities []age.Identity) (records [
 		return latest >= r.SinceMillis && (r.UntilMillis == 0 || earliest < r.UntilMillis)
 	}
 	var trail []byte
-	for next := range m.pieces(identities) {
+	for next := range m.pieces(reader) {
 		if next.err != nil {
 			return nil, next.err
 		}

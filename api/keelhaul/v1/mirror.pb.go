@@ -759,8 +759,12 @@ type Label struct {
 	// A hash of the public keys to which it is encrypted, or 0.
 	Recipients uint64 `protobuf:"fixed64,9,opt,name=recipients,proto3" json:"recipients,omitempty"`
 	// Of the piece as it is stored.
-	Size          uint32 `protobuf:"varint,10,opt,name=size,proto3" json:"size,omitempty"`
-	Checksum      []byte `protobuf:"bytes,11,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Size     uint32 `protobuf:"varint,10,opt,name=size,proto3" json:"size,omitempty"`
+	Checksum []byte `protobuf:"bytes,11,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// The certificate that signs this label and the next ones, in DER.
+	Signer []byte `protobuf:"bytes,18,opt,name=signer,proto3" json:"signer,omitempty"`
+	// Of all before it, and of the piece as it is stored. It is the last field.
+	Signature     []byte `protobuf:"bytes,19,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -914,6 +918,20 @@ func (x *Label) GetChecksum() []byte {
 	return nil
 }
 
+func (x *Label) GetSigner() []byte {
+	if x != nil {
+		return x.Signer
+	}
+	return nil
+}
+
+func (x *Label) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 var File_keelhaul_v1_mirror_proto protoreflect.FileDescriptor
 
 const file_keelhaul_v1_mirror_proto_rawDesc = "" +
@@ -977,7 +995,7 @@ const file_keelhaul_v1_mirror_proto_rawDesc = "" +
 	"\aaudited\x18\n" +
 	" \x03(\v2\x1c.keelhaul.v1.AuditSetRequestR\aaudited\x12\x18\n" +
 	"\aunswept\x18\v \x01(\bR\aunswept\x12+\n" +
-	"\x04time\x18\f \x01(\v2\x17.keelhaul.v1.AuditLabelR\x04time\"\xfa\x03\n" +
+	"\x04time\x18\f \x01(\v2\x17.keelhaul.v1.AuditLabelR\x04time\"\xb0\x04\n" +
 	"\x05Label\x12\x18\n" +
 	"\afollows\x18\x01 \x01(\fR\afollows\x12'\n" +
 	"\x04from\x18\x02 \x01(\v2\x13.keelhaul.v1.CursorR\x04from\x12#\n" +
@@ -1003,7 +1021,9 @@ const file_keelhaul_v1_mirror_proto_rawDesc = "" +
 	"recipients\x12\x12\n" +
 	"\x04size\x18\n" +
 	" \x01(\rR\x04size\x12\x1a\n" +
-	"\bchecksum\x18\v \x01(\fR\bchecksumB9Z7github.com/keelhaul/keelhaul/api/keelhaul/v1;keelhaulv1b\x06proto3"
+	"\bchecksum\x18\v \x01(\fR\bchecksum\x12\x16\n" +
+	"\x06signer\x18\x12 \x01(\fR\x06signer\x12\x1c\n" +
+	"\tsignature\x18\x13 \x01(\fR\tsignatureB9Z7github.com/keelhaul/keelhaul/api/keelhaul/v1;keelhaulv1b\x06proto3"
 
 var (
 	file_keelhaul_v1_mirror_proto_rawDescOnce sync.Once
