@@ -2,7 +2,7 @@
 
 2027-01-10
 
-**How it showed.** A tester of gateways saw it in reading. In the tests' rig, with 6,000 watched keys behind 128 kbit/s and one watch ending each second, a neighbour's renewals and writes missed their times.
+**How it showed.** A tester of gateways saw it in reading. A later one showed it: with 7,500 watches behind 128 kbit/s, and one more that ended every 2 s, another client lost its lease of 5 s and its lock, three times of three.
 
 **Cause.** A Bloom filter cannot forget. So once any watch had ended, the gateway sent all its marks again, every 5 s, in one message of up to 64 KiB. That takes 4 s on such a link. Each wait for a lock is a watch that ends.
 
@@ -11,5 +11,3 @@
 **Test.** `TestWatchesThatEndDoNotFillAThinLink` and `TestTheReplicasSieveFollowsMarksThatComeAndGo`.
 
 **Cost.** Up to 64 KiB of memory for the marks that have ended.
-
-**What is left.** A move still sends all marks in one message.

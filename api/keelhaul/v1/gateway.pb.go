@@ -448,6 +448,8 @@ type Marks struct {
 	// Their bits are cleared first. So added has the marks that share one, and stay.
 	Removed []uint64 `protobuf:"fixed64,5,rep,packed,name=removed,proto3" json:"removed,omitempty"`
 	Added   []uint64 `protobuf:"fixed64,3,rep,packed,name=added,proto3" json:"added,omitempty"`
+	// Fresh marks have crossed as a parcel, and these follow them. Meanwhile the link's sieve was empty, so it had no feed.
+	Sliced bool `protobuf:"varint,6,opt,name=sliced,proto3" json:"sliced,omitempty"`
 	// The checksum of the sieve that results. The link ends if the replica's copy ever has another.
 	Sum           uint64 `protobuf:"fixed64,4,opt,name=sum,proto3" json:"sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -510,6 +512,13 @@ func (x *Marks) GetAdded() []uint64 {
 		return x.Added
 	}
 	return nil
+}
+
+func (x *Marks) GetSliced() bool {
+	if x != nil {
+		return x.Sliced
+	}
+	return false
 }
 
 func (x *Marks) GetSum() uint64 {
@@ -1202,12 +1211,13 @@ const file_keelhaul_v1_gateway_proto_rawDesc = "" +
 	"\x05proof\x18\b \x01(\fR\x05proof\x12\x16\n" +
 	"\x06judged\x18\t \x01(\bR\x06judged\x12\x16\n" +
 	"\x06sliced\x18\n" +
-	" \x01(\bR\x06sliced\"u\n" +
+	" \x01(\bR\x06sliced\"\x8d\x01\n" +
 	"\x05Marks\x12\x14\n" +
 	"\x05fresh\x18\x01 \x01(\bR\x05fresh\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\fR\x05whole\x12\x18\n" +
 	"\aremoved\x18\x05 \x03(\x06R\aremoved\x12\x14\n" +
-	"\x05added\x18\x03 \x03(\x06R\x05added\x12\x10\n" +
+	"\x05added\x18\x03 \x03(\x06R\x05added\x12\x16\n" +
+	"\x06sliced\x18\x06 \x01(\bR\x06sliced\x12\x10\n" +
 	"\x03sum\x18\x04 \x01(\x06R\x03sum\"\xda\x02\n" +
 	"\bDownward\x12\x12\n" +
 	"\x04beat\x18\x01 \x01(\x04R\x04beat\x12\x14\n" +

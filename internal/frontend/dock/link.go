@@ -152,6 +152,7 @@ func (l *link) obeyVerdict() {
 }
 
 func (l *link) take(in *pb.Upward) {
+	held := l.lane.Held()
 	if in.Marks != nil && l.failure == nil {
 		l.failure = l.mark(in.Marks)
 	}
@@ -163,7 +164,6 @@ func (l *link) take(in *pb.Upward) {
 			l.dock.config.Backend.Present(seal)
 		}
 	}
-	held := l.lane.Held()
 	if in.Slices != nil {
 		if _, err := l.lane.Take(in.Slices, time.Now()); err != nil || l.lane.Held() > maxUnclaimedBytes {
 			l.failure = errSlices
@@ -176,10 +176,19 @@ func (l *link) take(in *pb.Upward) {
 }
 
 func (l *link) mark(marks *pb.Marks) error {
-	if l.feed.sieve == nil {
+	if l.feed.sieve == nil && marks.Sliced {
+		return errSlices
+	} else if l.feed.sieve == nil {
 		l.dock.attach(l)
 		l.lane.Probe()
 		l.call.Caller().Occupy(sieveBytes)
+	}
+	if marks.Sliced {
+		var first pb.Marks
+		if parcel, whole := l.lane.Claim(lane.Marks); !whole || len(parcel) > 2*sieveBytes || first.UnmarshalVT(parcel) != nil {
+			return errSlices
+		}
+		l.feed.sieve.Follow(true, first.Whole, nil, first.Added)
 	}
 	return l.feed.mark(marks)
 }

@@ -18,8 +18,8 @@ import (
 const (
 	// Long is the size above which a request or a reply is always a parcel.
 	Long = 1 << 10
-	// Changes is the id of a parcel of changes. Any other has the id of its call.
-	Changes = 1
+	// Changes is the id of a parcel of changes, and Marks that of a new link's marks. Any other has the id of its call.
+	Changes, Marks = 1, 2
 	// MaxRequestBytes is more than any API makes of a client's request.
 	MaxRequestBytes = 8 << 20
 	// WidestWindow is the most that is ever on its way. The transport must allow more.

@@ -158,10 +158,10 @@ func (c *carrier) dispatch(now time.Time) {
 	}
 	out, size := &pb.Upward{Seals: c.seals}, 0
 	if c.seals = nil; !l.begun && c.usable() {
-		l.begun, out.Shown = true, c.seen.shown()
+		l.begun, l.unmarked, out.Shown = true, true, c.seen.shown()
 	}
 	if l.begun {
-		out.Marks = c.marks.news()
+		out.Marks = l.marksToSend(c.marks, now)
 	}
 	if c.usable() {
 		c.upload(l, now)

@@ -53,6 +53,8 @@ type link struct {
 	opened  time.Time
 	// chosen stays set when the link is left. begun is set once it has had its first marks, and ended once it is closed.
 	chosen, begun, ended bool
+	// unmarked is set while the replica's sieve is empty, and the first marks have yet to be sent whole.
+	unmarked bool
 
 	// standing is nil until the first message, which came at greeted. The latest came at standingAt.
 	standing            *pb.Standing

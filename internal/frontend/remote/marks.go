@@ -8,6 +8,7 @@ import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/base/corrupt"
+	"github.com/keelhaul/keelhaul/internal/frontend/lane"
 	"github.com/keelhaul/keelhaul/internal/frontend/sieve"
 )
 
@@ -93,11 +94,11 @@ func (m *marks) startOver() {
 	m.fresh = true
 }
 
-// news returns what the replica has yet to be told, or nil.
-func (m *marks) news() *pb.Marks {
+// news returns what the replica has yet to be told. If that is nothing it returns nil, unless the sum is wanted.
+func (m *marks) news(sumWanted bool) *pb.Marks {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if !m.fresh && !m.due && len(m.unsent) == 0 {
+	if !m.fresh && !m.due && len(m.unsent) == 0 && !sumWanted {
 		return nil
 	}
 	news := &pb.Marks{Added: m.unsent}
@@ -164,4 +165,26 @@ func (m *marks) review(now time.Time) error {
 		return corrupt.MemoryError("the table of watched keys does not add up")
 	}
 	return nil
+}
+
+// marksToSend has a link's first marks cross in slices if they are many. Later news wait for them, since a feed that began without
+// those would lack the changes of newer watches. Once there is a feed, marks must go ahead of their watches' barriers, and so at once.
+func (l *link) marksToSend(m *marks, now time.Time) *pb.Marks {
+	if l.unmarked && l.lane.Unsent(lane.Marks) > 0 {
+		return nil
+	}
+	news := m.news(l.unmarked)
+	switch {
+	case !l.unmarked:
+	case !news.Fresh:
+		news.Sliced, l.unmarked = true, false
+	case news.SizeVT() <= lane.Long:
+		l.unmarked = false
+	default:
+		parcel, _ := news.MarshalVT() // which cannot fail
+		l.lane.Drop(lane.Marks)
+		l.lane.Send(lane.Marks, "", parcel, now)
+		return &pb.Marks{Fresh: true, Sum: new(sieve.Sieve).Sum()}
+	}
+	return news
 }

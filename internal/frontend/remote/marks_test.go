@@ -130,6 +130,76 @@ func TestWatchesThatEndDoNotFillAThinLink(t *testing.T) {
 	})
 }
 
+// watchMany watches keys in streams of a hundred, and returns how many events they have had.
+func (r *rig) watchMany(g *gateway, keys int) *atomic.Int64 {
+	events := new(atomic.Int64)
+	for first := 0; first < keys; first += 100 {
+		stream := g.broker.Open(r.ctx)
+		r.running.Go(func() {
+			defer stream.Close()
+			for responses, err := stream.Next(); err == nil; responses, err = stream.Next() {
+				for _, response := range responses {
+					events.Add(int64(len(response.Events)))
+				}
+			}
+		})
+		for i := range 100 {
+			r.must(stream.Create(watch.Spec{Key: fmt.Append(nil, "setpoints/rtu-", first+i)}))
+		}
+	}
+	return events
+}
+
+// The keys that nobody watches lie between those that are, so wide ranges bring them too.
+func TestAGapAmongManyWatchesBringsFewChangesThatNobodyWatches(t *testing.T) {
+	story(t, 2, func(r *rig) {
+		g := r.gatewayOver(125_000)
+		events, p := r.watchMany(g, 2000), g.inUse()
+		time.Sleep(5 * time.Second)
+		before := p.bytes.Load()
+		p.skips.Store(true)
+		p.pause(true)
+		for i := range 2000 {
+			r.must(do(r.Backend, put(fmt.Sprint("setpoints/rtu-", i, "/log"), string(make([]byte, 1000)))).err)
+			if i%100 == 0 {
+				r.must(do(r.Backend, add(fmt.Sprint("setpoints/rtu-", i))).err)
+			}
+		}
+		p.pause(false)
+		p.skips.Store(false)
+		if time.Sleep(5 * time.Second); events.Load() != 20 || p.bytes.Load()-before > 200_000 {
+			t.Errorf("%d of 20 events have come, in %d bytes", events.Load(), p.bytes.Load()-before)
+		}
+	})
+}
+
+func TestAMoveWithManyWatchesHoldsUpNeitherCallsNorChanges(t *testing.T) {
+	story(t, 2, func(r *rig) {
+		g := r.gatewayOver(16_000)
+		r.watchMany(g, 8000)
+		old := g.watch("n", "")
+		time.Sleep(5 * time.Second)
+		g.inUse().kill()
+		r.must(do(r.Backend, add("n")).err)
+		time.Sleep(500 * ms)
+		began := time.Now()
+		if r.must(do(g, put("k", "v")).err); time.Since(began) > time.Second {
+			t.Errorf("a write took %v", time.Since(began))
+		}
+		made := g.watch("m", "") // while the marks cross
+		r.sees(3*time.Second, old, "1")
+		var want []string
+		for i := range 100 {
+			r.must(do(r.Backend, add("m")).err)
+			want = append(want, strconv.Itoa(i+1))
+			time.Sleep(100 * ms)
+		}
+		if r.sees(100*ms, made, want...); g.View().Moves != 1 {
+			t.Errorf("it has moved %d times", g.View().Moves)
+		}
+	})
+}
+
 func TestTheReplicasSieveFollowsMarksThatComeAndGo(t *testing.T) {
 	var m marks
 	var copied sieve.Sieve
@@ -148,7 +218,7 @@ func TestTheReplicasSieveFollowsMarksThatComeAndGo(t *testing.T) {
 			t.Fatal(err)
 		}
 		pruned := m.due
-		if news := m.news(); news != nil {
+		if news := m.news(false); news != nil {
 			copied.Follow(news.Fresh, news.Whole, news.Removed, news.Added)
 		}
 		var exact sieve.Sieve

@@ -21,6 +21,9 @@ const (
 	reach = 1 << 17
 	// maxPartsBytes bounds the keys in a request.
 	maxPartsBytes = 256 << 10
+	// A gateway's link may need a second for longPartsBytes. So it first names a few wide ranges in place of so many keys, in
+	// roughPartsBytes. It names them all once that has brought as many bytes of events.
+	longPartsBytes, roughPartsBytes = 16 << 10, 512
 	// manyEvents cost the state machine as much as to pass over 16,000 others.
 	manyEvents = 256
 	// A read that keeps failing holds up all others. After stalledAfter its watchers' streams are
@@ -53,6 +56,8 @@ type reading struct {
 	first, until int64
 	// starters are those of the watchers that need the first revision.
 	watchers, starters []*watcher
+	// rough is set if its last request named only a few wide ranges.
+	rough bool
 }
 
 func (r *reading) prevKV() bool {
@@ -130,7 +135,7 @@ func (b *Broker) serve(h *reader, r *reading) {
 		b.mutex.Lock()
 		half = slices.DeleteFunc(half, func(w *watcher) bool { return !w.stream.mayReadHistory() })
 		if b.mutex.Unlock(); len(half) > 0 {
-			b.serve(h, &reading{r.epoch, r.first, r.until, half, half})
+			b.serve(h, &reading{epoch: r.epoch, first: r.first, until: r.until, watchers: half, starters: half})
 		}
 	}
 }
@@ -216,9 +221,13 @@ func (b *Broker) fetch(h *reader, r *reading) (*page, error) {
 				p.changes, size = append(p.changes, newChange(event)), size+kvapi.EventBytes(event)
 			}
 		}
+		h.exact = h.exact || r.rough && size >= longPartsBytes/2
 		switch {
 		case !intact(): // the check comes second, so that no damage gets a fresh checksum
 			return nil, ErrDamaged
+		case r.rough && (piece.GetNextStep() > 0 || len(piece.GetUnswept()) > 0): // a large revision, which may concern nobody
+			h.exact = true
+			return nil, errUnwanted
 		case len(piece.GetUnswept()) > 0:
 			if err := b.awaitSweep(h, r, piece.Unswept); err != nil {
 				return nil, err
@@ -254,7 +263,7 @@ func (b *Broker) readPiece(h *reader, r *reading, step int64) (_ *v1.Response, i
 			return nil, ErrNotServing
 		}
 		defer func() { asked = time.Now() }()
-		return b.request(r, step, h.effort.units)
+		return b.request(h, r, step)
 	})
 	// The time that events take to cross a gateway's link says nothing of the state machine.
 	if err == nil && (len(response.GetHistory().GetEvents()) == 0 || !backend.Crosses(b.backend)) {
@@ -308,7 +317,7 @@ func (b *Broker) leaveLarge(r *reading, beginning *page) error {
 }
 
 // request returns errUnwanted once a reading's watchers have all gone.
-func (b *Broker) request(r *reading, step int64, effort uint32) (*v1.Request, error) {
+func (b *Broker) request(h *reader, r *reading, step int64) (*v1.Request, error) {
 	b.mutex.Lock()
 	wanted := slices.ContainsFunc(r.watchers, func(w *watcher) bool {
 		_, behind := w.stream.behind[w]
@@ -317,15 +326,19 @@ func (b *Broker) request(r *reading, step int64, effort uint32) (*v1.Request, er
 	if b.mutex.Unlock(); !wanted {
 		return nil, errUnwanted
 	}
+	named, most := parts(r.watchers, maxPartsBytes), int64(pageBytes)
+	if r.rough = b.remote != nil && !h.exact && step == 0 && len(named) > longPartsBytes; r.rough {
+		named, most = parts(r.watchers, roughPartsBytes), longPartsBytes
+	}
 	return &v1.Request{Op: &v1.Request_History{History: &v1.HistoryRequest{
-		Key: []byte{0}, RangeEnd: []byte{0}, Parts: parts(r.watchers), StartRevision: r.first, InPieces: true, StartStep: step,
-		PrevKv: r.prevKV(), MaxBytes: pageBytes, Effort: effort, Epoch: r.epoch,
+		Key: []byte{0}, RangeEnd: []byte{0}, Parts: named, StartRevision: r.first, InPieces: true, StartStep: step,
+		PrevKv: r.prevKV(), MaxBytes: most, Effort: h.effort.units, Epoch: r.epoch,
 	}}}, nil
 }
 
-// parts encodes key ranges that cover the watchers' keys. If there are very many ranges, it merges
+// parts encodes key ranges that cover the watchers' keys. If they would take more than some bytes, it merges
 // neighbours.
-func parts(watchers []*watcher) []byte {
+func parts(watchers []*watcher, most int) []byte {
 	sorted := slices.Clone(watchers)
 	slices.SortFunc(sorted, byStart)
 	bounds := make([]string, 0, 2*len(sorted))
@@ -346,11 +359,11 @@ func parts(watchers []*watcher) []byte {
 			if encoded = kvapi.AppendBound(encoded, group[0]); group[len(group)-1] != unbounded {
 				encoded = kvapi.AppendBound(encoded, group[len(group)-1])
 			}
-			if len(encoded) > maxPartsBytes {
+			if len(encoded) > most {
 				break
 			}
 		}
-		if len(encoded) <= maxPartsBytes {
+		if len(encoded) <= most {
 			return encoded
 		}
 	}

@@ -190,7 +190,7 @@ func TestPartsCoverEveryWatcherAndAreBounded(t *testing.T) {
 			}
 			watchers = append(watchers, newWatcher(stream, Spec{Key: []byte(key), RangeEnd: []byte(end)}))
 		}
-		encoded := parts(watchers)
+		encoded := parts(watchers, maxPartsBytes)
 		var bounds []string
 		for rest := encoded; len(rest) > 0; {
 			bound, size := protowire.ConsumeString(rest)
