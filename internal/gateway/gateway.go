@@ -70,7 +70,7 @@ func Run(ctx context.Context, c *Config, progress func(needs uint64)) error {
 	defer web.Close()
 	g.log.Info("started", "version", version.String(), "clients", c.Listen, "http", web.Addr())
 
-	life, stop := worker.StopAfter(ctx, g.backend.Drain)
+	life, stop := worker.StopAfter(ctx, func() { g.backend.Drain(g.access.Held().Connections > 0) })
 	var running sync.WaitGroup
 	running.Go(func() { stop(g.backend.Run(life, func() { g.tick(progress) })) })
 	running.Go(func() { stop(g.serveClients(life, web.Addr())) })

@@ -16,4 +16,4 @@ The drain is a time and not a flag, since a flipped flag would refuse every call
 
 **Cost.** Every stop takes 50 ms longer. If the writes get no answer, as when the whole group stops at once, it takes 2 s longer, and so do last words.
 
-**Left.** A leader does not hand over, so writes that other replicas have sent it fare as in any election. A request that is on its way as the port closes finds its connection broken.
+**Left.** A leader does not hand over, so writes that other replicas have sent it fare as in any election. Requests that were on their way [came next](an-orderly-stop-cost-far-clients-their-writes.md).

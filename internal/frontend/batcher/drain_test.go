@@ -1,6 +1,7 @@
 package batcher
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,7 +27,7 @@ func TestADrainRefusesNewCallsAndAnswersThoseInHand(t *testing.T) {
 			})
 
 			began, want := time.Now(), error(nil)
-			b.Drain()
+			b.Drain(false)
 			took := time.Since(began)
 			if b.Close(); answerAfter > longestDrain {
 				want = ErrUnanswered
@@ -39,4 +40,18 @@ func TestADrainRefusesNewCallsAndAnswersThoseInHand(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestADrainOutlastsAFarClientsNextWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, _ := newBatcher()
+		var outcome atomic.Value
+		time.AfterFunc(600*time.Millisecond, func() {
+			b.Submit(backend.Request{Wrapped: []byte("write"), Client: new(backend.Client)}, func(_ backend.Reply, err error) { outcome.Store(err) })
+		})
+		began := time.Now()
+		if b.Drain(true); outcome.Load() != backend.ErrStopping || time.Since(began) > time.Second {
+			t.Errorf("after %v the write has %v", time.Since(began), outcome.Load())
+		}
+	})
 }

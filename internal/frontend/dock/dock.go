@@ -36,6 +36,8 @@ type Config struct {
 	Native  *nativeapi.Service
 	// Weary reports whether gateways would be better off at a replica that is whole and current.
 	Weary func() bool
+	// Stopping may be nil. It reports whether the replica is about to close its port.
+	Stopping func() bool
 	// Wait is what its latest batches took.
 	Wait func() time.Duration
 	// Now is the group's time.

@@ -281,7 +281,9 @@ func (l *link) news(now time.Time) *pb.Standing {
 }
 
 func (l *link) trouble() error {
-	if err := l.dock.config.Backend.Ready(); err != nil {
+	if config := &l.dock.config; config.Stopping != nil && config.Stopping() {
+		return backend.ErrStopping
+	} else if err := config.Backend.Ready(); err != nil {
 		return err
 	}
 	return l.call.Caller().Err()

@@ -105,6 +105,35 @@ func TestGatewaysLeaveASlowReplicaAndStayAway(t *testing.T) {
 	})
 }
 
+func TestAnOrderlyStopOfItsReplicaCostsAGatewayNoWrite(t *testing.T) {
+	for _, roundTrip := range []time.Duration{2 * ms, 100 * ms, 600 * ms} {
+		story(t, 2, func(r *rig) {
+			r.roundTrip = roundTrip
+			g := r.gateway()
+			time.Sleep(5 * time.Second)
+			p := g.inUse()
+			time.AfterFunc(time.Second, func() {
+				p.refusal.Store(new(error(backend.ErrStopping)))
+				p.stopping.Store(true)
+			})
+			time.AfterFunc(time.Second+750*ms, func() { // What it has sent still arrives.
+				p.dead.Store(true)
+				p.hangUp(&p.far)
+			})
+			var outcomes []<-chan result
+			for ; len(outcomes) < 300; time.Sleep(10 * ms) {
+				outcomes = append(outcomes, start(g, add("n"), new(client)))
+			}
+			for _, outcome := range outcomes {
+				r.must((<-outcome).err)
+			}
+			if r.count("n") != len(outcomes) {
+				t.Errorf("over %v, %d have applied", roundTrip, r.count("n"))
+			}
+		})
+	}
+}
+
 // After a power cut a replica is slow for as long as it has requests, which must read its disk.
 func TestAGatewayStopsMovingIfItsOwnLoadMakesEachReplicaSlow(t *testing.T) {
 	story(t, 3, func(r *rig) {

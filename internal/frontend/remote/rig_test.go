@@ -58,6 +58,7 @@ type replica struct {
 	// up and down hold what is on its way, and queue the requests that have arrived.
 	up, down, queue valve
 	dead, weary     atomic.Bool
+	stopping        atomic.Bool
 	// lingers lets packets through one by one, and keeps back the end of a connection.
 	lingers atomic.Bool
 	// perByte is how long the paths take to carry each byte.
@@ -111,7 +112,7 @@ func (r *rig) addToSite(succession uint32, unfilled func() bool) *replica {
 	p := &replica{Backend: r.Backend, rig: r, address: fmt.Sprintf("r%d:2379", len(r.replicas)+1), port: memnet.Listen(1 << 20)}
 	r.replicas = append(r.replicas, p)
 	broker := watch.NewBroker(p)
-	p.dock = dock.New(dock.Config{Wait: func() time.Duration { return time.Duration(p.wait.Load()) }, Backend: p, Native: nativeapi.New(p, broker), Weary: p.weary.Load, Succession: succession, Unfilled: unfilled, Now: func() time.Time { return time.Now().Add(time.Hour) }})
+	p.dock = dock.New(dock.Config{Wait: func() time.Duration { return time.Duration(p.wait.Load()) }, Backend: p, Native: nativeapi.New(p, broker), Weary: p.weary.Load, Stopping: p.stopping.Load, Succession: succession, Unfilled: unfilled, Now: func() time.Time { return time.Now().Add(time.Hour) }})
 	server, controller := rpc.New(rpc.Config{}, p.dock), access.New(access.Config{})
 	p.access = controller
 	r.running.Go(func() {
