@@ -96,6 +96,7 @@ below](#terms) at hand. Then, for the main ideas in half an hour:
 | [A reserve bears its group's id, and its clock leads by 30 days](protocol/a-reserve-bears-its-groups-id.md) | Clients already refuse a lower stamp, so they needed no new rule. Formats 6 and 7 never talk, and an upgrade stalls once. |
 | [An entry names its rules, and a link names their fingerprint](protocol/an-entry-names-its-rules.md) | Two builds of format 7 connected, and then applied a large deletion differently. |
 | [The reserve does not retire the old site by itself](protocol/the-reserve-does-not-retire-the-old-site.md) | An old site that returns serves until it has the order to retire, and only a running `keelhaul retire` offers that. |
+| [A mirror has no sum over its values](protocol/a-mirror-has-no-sum-over-its-values.md) | A restore checks each piece against the group's checksum, that the pieces' cursors meet, and that the result has the group's count and size. |
 
 ## Storage and state
 
@@ -323,6 +324,7 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [The gate goes on to more seeds if a rare kind of reset has not come up](testing/go-on-to-more-seeds-for-a-rare-reset.md) | 3,200 seeds held, and none reached one kind of salvage. |
 | [The gate runs in lanes, and its computing takes the time that is left](testing/run-the-gate-in-lanes.md) | The gate took 35 to 53 minutes on 32 cores, and mostly waited. |
 | [Cut a mirror's power at any change, and judge by true times](testing/cut-a-mirrors-power-at-any-change.md) | The mirror's seeds stopped it in good order, and imitated a power cut by appending a torn frame. |
+| [A plot aims at each rare kind of reset](testing/aim-a-plot-at-each-rare-reset.md) | Each of the gate's two sets of seeds must reach every kind of repair and reset. |
 
 ## Terms
 
