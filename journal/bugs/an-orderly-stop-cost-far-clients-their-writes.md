@@ -14,4 +14,6 @@
 
 **A design that lost.** To linger until no write has come for a while. A client that repeats at once would make every stop take the whole 2 s.
 
-**What is left.** A client that was idle, or that has no other endpoint, can still send a plain write just as the port closes. Numbered writes are safe.
+The tester's script then had no unknown outcome in 978 writes through a gateway. Directly, with a second endpoint, it had none in 698, against 21 in 417 before.
+
+**What is left.** A client that was idle, or that has no other endpoint, can still send a plain write just as the port closes: 12 of 645 in the script as it was written. Numbered writes are safe.

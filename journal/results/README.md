@@ -9,6 +9,9 @@ Three pages sum up the runs until `ad3443f`: [the 77 promises](2027-01-07-the-77
 | date | page | commit | outcome |
 | --- | --- | --- | --- |
 | | **The promises** | | |
+| 2027-01-10 | [Attempts on warming and damaged chunks](2027-01-10-attempts-on-warming-and-damaged-chunks.md) | `4f50cfb5` | No loss in a million puts; **two causes of a minute without service after a power cut** |
+| 2027-01-10 | [Five finds in the clients and gateways](2027-01-10-five-finds-in-the-clients-and-gateways.md) | `4f50cfb5` | **Costly reads, and watches that end, cost others their locks** |
+| 2027-01-10 | [Five finds in the operator's tools](2027-01-10-five-finds-in-the-operators-tools.md) | `4f50cfb5` | **`revert` and `restore --prefix` could leave a mistake, and exit 0** |
 | 2027-01-10 | [Attempts on echoes, refusals and orderly stops](2027-01-10-attempts-on-echoes-refusals-and-orderly-stops.md) | `6d16fe9c` | No wrong outcome in 3,042,467 writes; **three changed tests are weaker** |
 | 2027-01-10 | [The main job and the reproductions, after format 8](2027-01-10-the-main-job-and-the-reproductions-after-format-8.md) | `34fb588a` | None of 3,000,381 requests failed or was wrong |
 | 2027-01-10 | [A second tester's attempts on revert, restore and renewals](2027-01-10-attempts-to-break-the-second-fixes-to-tools-and-renewals.md) | `521a31ad` | Three more ways past the guard on counters; no wrong key in `revert`, and no overlap in 1,643 holds |

@@ -104,3 +104,22 @@ func TestKnownBugAWatchOfARangeLetsOtherKeysCrossTheLink(t *testing.T) {
 		knownbug.Shows(t, wrong)
 	})
 }
+
+// Wide ranges would bring the busy keys too, so each read of history names all the watched ones.
+func TestKnownBugManyWatchesAmongBusyKeysCatchUpSlowlyOnAThinLink(t *testing.T) {
+	story(t, 2, func(r *rig) {
+		g := r.gatewayOver(16_000)
+		events := r.watchMany(g, 4000)
+		g.inUse().kill()
+		for i := range 200 {
+			r.must(do(r.Backend, put(fmt.Sprint("setpoints/rtu-", 1000+i, "/log"), string(make([]byte, 1000)))).err)
+		}
+		r.must(do(r.Backend, add("setpoints/rtu-7")).err)
+		var wrong error
+		if time.Sleep(5 * time.Second); events.Load() == 0 {
+			wrong = errors.New("a change of a few bytes has not come in 5 s")
+		}
+		r.within(time.Minute, "it comes", func() bool { return events.Load() == 1 })
+		knownbug.Shows(t, wrong)
+	})
+}
