@@ -19,6 +19,8 @@ const (
 	// laneTimeout is far below the time in which a group gives a restore up.
 	laneTimeout = 5 * time.Second
 	mostBreaks  = 6
+	// So is keepAliveEvery, even if four lanes in a row are dead.
+	keepAliveEvery = 3 * time.Second
 )
 
 // Spread returns an Ask for a restore whose pages have each key once, as those of [Verified.Final] do, so that their order is free.
@@ -95,6 +97,7 @@ func (s *spreader) send(ctx context.Context, request *pb.Request) {
 	s.inFlight++
 	go func() {
 		began := time.Now()
+		defer s.keepAlive(ctx, request.GetRestore().Id)()
 		brief, cancel := context.WithTimeout(ctx, patience)
 		_, err := first(brief, &pb.Request{Op: request.Op})
 		cancel()
@@ -104,6 +107,25 @@ func (s *spreader) send(ctx context.Context, request *pb.Request) {
 		c.took = time.Since(began)
 		s.done <- c
 	}()
+}
+
+// keepAlive sends empty steps on other connections until it is stopped, since one large value may take longer
+// to cross than the group waits for a step. The lanes take turns, and their errors say nothing of the page.
+func (s *spreader) keepAlive(ctx context.Context, id uint32) (stop func()) {
+	ctx, stop = context.WithCancel(ctx)
+	go func() {
+		for turn, ticks := 0, time.Tick(keepAliveEvery); len(s.lanes) > 0; turn++ {
+			select {
+			case <-ctx.Done():
+				return
+			case <-ticks:
+			}
+			go func() {
+				_, _ = s.lanes[turn%len(s.lanes)].ask(ctx, &pb.Request{Op: &pb.Request_Restore{Restore: &pb.RestoreRequest{Id: id, Step: &pb.RestoreRequest_Page{Page: new(pb.Page)}}}})
+			}()
+		}
+	}()
+	return stop
 }
 
 // await returns when there is room, or nothing is in flight.

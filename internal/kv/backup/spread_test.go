@@ -114,3 +114,30 @@ func TestASpreadRestoreFillsEveryLinkAndOutlastsDeadReplicas(t *testing.T) {
 		})
 	}
 }
+
+func TestARestoreOutlastsAValueThatTakesAMinuteToCross(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var mutex sync.Mutex
+		lastStep := time.Now()
+		replica := func(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+			if err := (&link{speed: 20_000}).carry(ctx, request.SizeVT()); err != nil {
+				return nil, err
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			if time.Since(lastStep) > 20*time.Second {
+				return nil, pb.Error_ERROR_RESTORE_ENDED
+			}
+			lastStep = time.Now()
+			return new(pb.Response), nil
+		}
+		dead := func(ctx context.Context, _ *pb.Request) (*pb.Response, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		r := restorer{ctx: t.Context(), ask: Spread(replica, []Ask{dead, dead, dead, dead, replica})}
+		if _, err := r.step(&pb.RestoreRequest{Step: &pb.RestoreRequest_Page{Page: &pb.Page{Kvs: []*pb.KeyValue{{Value: make([]byte, 1_400_000)}}}}}); err != nil {
+			t.Error(err)
+		}
+	})
+}
