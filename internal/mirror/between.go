@@ -3,6 +3,7 @@ package mirror
 import (
 	"bytes"
 	"iter"
+	"slices"
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
@@ -14,8 +15,11 @@ func (m *Moment) Group() uint64 { return m.last.Group }
 // later yields the frames after a cut, up to the end of its folder or a gap. It ends with an error at damage.
 func (m *Moment) later() iter.Seq2[*frame, error] {
 	return func(yield func(*frame, error) bool) {
-		passed := false
-		for next, err := range chain(m.files) {
+		passed, files := false, m.files
+		if now, _ := listFiles(m.Folder); !m.mingled { // The mirror may have gone on since the cut was found.
+			files = slices.Concat(files, folder{files: now}.from(files[len(files)-1].number+1))
+		}
+		for next, err := range chain(files) {
 			if (passed || err != nil) && !yield(next, err) || err != nil {
 				return
 			}

@@ -68,6 +68,8 @@ type follower struct {
 	ledger ledger
 	// connected says that the group has answered, and adrift that the next piece begins at the present.
 	connected, adrift bool
+	// accounted is the epoch up to which the present gap has been accounted for, though no piece has been stored yet.
+	accounted uint64
 	// restorable says that the chain leads back to a whole base, and behind that the last changes had no cut.
 	restorable, behind bool
 	// next is the kind of the next piece of changes.
@@ -356,10 +358,11 @@ func (f *follower) takeChanges(ctx context.Context, a *arrival, began time.Time)
 		}
 		return nil
 	}
-	if f.adrift {
+	if f.adrift && f.accounted != a.To.GetEpoch() {
 		if err := f.accountForGap(ctx, a.To); err != nil {
 			return err
 		}
+		f.accounted = a.To.GetEpoch()
 	}
 	same := sameCursor(a.From, a.To) && !a.Cut.Whole && leases == a.Cut.LeaseSum && producers == a.Cut.ProducerSum && len(a.Cut.Revocations) == 0
 	if same && f.next == goesOn && f.last.idle() && a.answered.ran-f.cutStored < idleEvery {
@@ -382,7 +385,7 @@ func (f *follower) takeChanges(ctx context.Context, a *arrival, began time.Time)
 func (f *follower) passCut(summary *pb.Summary) {
 	switch f.next {
 	case opensBase:
-		f.scan, f.scanAt, f.adrift = scanRequest(nil), time.Now(), false
+		f.scan, f.scanAt, f.adrift, f.accounted = scanRequest(nil), time.Now(), false, 0
 		f.rooms.onBase()
 	case closesBase:
 		f.restorable, f.baseBytes, f.cutBytes = true, f.cutBytes, 0

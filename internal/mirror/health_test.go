@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"filippo.io/age"
+
+	"github.com/keelhaul/keelhaul/internal/kv"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
@@ -89,4 +92,36 @@ func TestALastingRefusalEndsOnlyAMirrorThatWillBeRestarted(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACutsChangesGoOnIntoFilesThatAreNewerThanIt(t *testing.T) {
+	story(t, 1, func(t *testing.T, s *site) {
+		s.run(time.Second)
+		cut, reached := must(Find(s.Dir, latest)), uint64(0)
+		s.run(time.Second)
+		for piece, err := range cut.Changes(nil) {
+			reached = must(piece, err).To.GetIndex()
+		}
+		if want := must(Find(s.Dir, latest)).Index; reached < want {
+			t.Error("they end at", reached, "and not at", want)
+		}
+	})
+}
+
+func TestALossOnAFullDiskCountsOnce(t *testing.T) {
+	story(t, 1, func(t *testing.T, s *site) {
+		disk, log := newSimulated(), s.logbook()
+		s.disk = disk
+		s.start()
+		time.Sleep(time.Second)
+		disk.SetCapacity(1)
+		s.open(kv.Reset{Lossy: true, Kept: 1 << 50})
+		time.Sleep(10 * time.Second)
+		disk.SetCapacity(0)
+		time.Sleep(2 * time.Second)
+		s.isCurrent(time.Now())
+		if losses, folders := log.count("event=loss"), len(must(os.ReadDir(s.Dir))); losses != 1 || folders != 2 {
+			t.Error(losses, "losses, and", folders, "folders")
+		}
+	})
 }

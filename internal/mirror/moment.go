@@ -25,7 +25,9 @@ type Moment struct {
 	Folder string
 
 	files []file
-	last  *frame
+	// mingled is as in its folder.
+	mingled bool
+	last    *frame
 	// withEndings are the frames that bear on the pairs of earlier ones.
 	withEndings []*frame
 }

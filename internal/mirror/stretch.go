@@ -49,7 +49,7 @@ func (s stretch) cuts() iter.Seq2[*Moment, error] {
 				withEndings = append(withEndings, next)
 			}
 			if closed = closed || next.path == s.files[s.closes].path; closed && next.Cut &&
-				!yield(&Moment{next.time(), next.asked(), next.To.GetEpoch(), next.To.GetIndex(), next.Keys, s.path, s.files[s.opens:], next, withEndings}, nil) {
+				!yield(&Moment{next.time(), next.asked(), next.To.GetEpoch(), next.To.GetIndex(), next.Keys, s.path, s.files[s.opens:], s.mingled, next, withEndings}, nil) {
 				return
 			}
 		}
