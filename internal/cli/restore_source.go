@@ -26,6 +26,8 @@ type source struct {
 	identities []age.Identity
 	// pages can be read again and again, once they have been verified.
 	pages backup.Pages
+	// cut is the one that was found, if the same flags may find another later.
+	cut   *mirror.Moment
 	files []*os.File
 }
 
@@ -70,6 +72,28 @@ func (s *source) close() {
 	}
 }
 
+// hold keeps a mirror from dropping a cut's files until the source is closed.
+func (s *source) hold(cut *mirror.Moment) error {
+	held, err := cut.Hold()
+	if err == nil {
+		s.files = append(s.files, held)
+	}
+	return err
+}
+
+// nameCut says before any change how to get the same cut again, and returns a function that adds this to the error of a restore that may have begun.
+func (s *source) nameCut(r *run) func(error) error {
+	if s.cut != nil {
+		r.warn("this is the cut of %s; if you run this again, give --at %s", mirror.Time(s.cut.Time), s.cut.Stamp())
+	}
+	return func(err error) error {
+		if _, partly := errors.AsType[partlyDone](err); s.cut != nil && (partly || errors.Is(err, backup.ErrUnfinished)) {
+			return fmt.Errorf("%w\nGive --at %s next time, or it may take another cut", err, s.cut.Stamp())
+		}
+		return err
+	}
+}
+
 // verify reads and checks all of it.
 func (s *source) verify(r *run, again bool) (*backup.Verified, error) {
 	if s.isMirror {
@@ -81,11 +105,12 @@ func (s *source) verify(r *run, again bool) (*backup.Verified, error) {
 		if err != nil {
 			return nil, err
 		}
-		held, err := moment.Hold()
-		if err != nil {
+		if err := s.hold(moment); err != nil {
 			return nil, err
 		}
-		s.files, s.pages = append(s.files, held), moment.Pages(reader)
+		if s.pages = moment.Pages(reader); s.at != moment.Stamp() {
+			s.cut = moment
+		}
 		return interruptibly(r.ctx, func() (*backup.Verified, error) { return moment.Verify(reader) })
 	}
 	var err error

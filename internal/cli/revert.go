@@ -88,6 +88,7 @@ func (v *reversion) revert() error {
 	if err := v.from.prepareMirror(); err != nil {
 		return err
 	}
+	defer v.from.close()
 	if err := v.fixEnds(); err != nil {
 		return err
 	}
@@ -170,6 +171,9 @@ func (v *reversion) readCut(cut *mirror.Moment) (map[string]client.Entry, *backu
 	if err != nil {
 		return nil, nil, err
 	}
+	if err := v.from.hold(cut); err != nil {
+		return nil, nil, err
+	}
 	verified, err := interruptibly(v.ctx, func() (*backup.Verified, error) { return cut.Verify(reader) })
 	if err != nil {
 		return nil, nil, err
@@ -212,7 +216,7 @@ func (v *reversion) plan() (undos []undo, counters possibleCounters, _ error) {
 	return undos, counters, nil
 }
 
-const changedAgain = ", which has changed again"
+const changedAgain, untraced = ", which has changed again", ", of which no history shows whether it has changed again"
 
 func same(a, b client.Entry) bool {
 	return a.Key == b.Key && a.Lease == b.Lease && bytes.Equal(a.Value, b.Value)
@@ -238,7 +242,7 @@ func (v *reversion) judge(key string) (action, why string) {
 		return actionLeave, ", which has or had a lease"
 	case last.latest > high, missing && last.latest == 0 && v.after[key].Key != "", v.late.broken && (missing || v.after == nil && v.Stamp().Epoch != v.until.low.Epoch):
 		v.undone++
-		return actionUnsure, ", of which no history shows whether it has changed again"
+		return actionUnsure, untraced
 	case nearTo:
 		v.nearAnEnd++
 		return actionUnsure, ", which changed just before or after --to"

@@ -222,3 +222,47 @@ func TestRevertBringsBackNoKeyThatALargeLeaseTookAfterItsEnd(t *testing.T) {
 	expect(t, "revert s/ --from files --to "+to+" --until "+until, "skip s/early, [^\n]*\nchange s/mistake\nback to .*")
 	expect(t, "get s/ --prefix", "s/mistake\tgood")
 }
+
+// The mirror's one piece has the mistake and what came after the command's start, and the group's history is gone.
+func TestRevertTakesNoDeletionOfTheMistakesForALaterOne(t *testing.T) {
+	g, cut := mirrored(t)
+	to := cut("s/a=good", "s/back=good")
+	holdMirror(g)
+	directly(t, g, "s/a=bad", "s/back")
+	var caughtUp, compacted atomic.Bool
+	var meanwhile sync.WaitGroup
+	defer meanwhile.Wait()
+	atFirstWrite := sync.OnceFunc(func() {
+		meanwhile.Go(func() {
+			defer compacted.Store(true)
+			directly(t, g, "elsewhere=x", "elsewhere=y")
+			caughtUp.Store(true)
+			cut("elsewhere=z")
+			compact(t, g)
+			cut()
+		})
+	})
+	meddle(g, func(request *pb.Request) error {
+		if request.GetTxn() != nil {
+			atFirstWrite()
+		}
+		if request.GetMirror() != nil && !caughtUp.Load() || request.GetTxn() != nil && !compacted.Load() {
+			return backend.ErrRefused
+		}
+		return nil
+	})
+	expect(t, "revert s/ --timeout 1m --from files --to "+to, ".*unsure s/back.*cannot be put back safely.*")
+}
+
+func TestARestoreThatIsCutShortNamesItsCut(t *testing.T) {
+	g, cut := mirrored(t)
+	good := cut("s/a=good")
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	at := time.Now().Format(time.RFC3339Nano)
+	directly(t, g, "s/a=bad")
+	g.Set(nativetest.Faults{Instead: interrupting{g.Backend, interrupt}})
+	if output := keelhaul(ctx, "restore", "files", "--at", at, "--prefix", "s/", "--replace"); !strings.Contains(output, "Give --at "+good) {
+		t.Error(output)
+	}
+}
