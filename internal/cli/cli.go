@@ -15,7 +15,6 @@ import (
 	xterm "golang.org/x/term"
 
 	"github.com/keelhaul/keelhaul/client"
-	"github.com/keelhaul/keelhaul/internal/base/lookup"
 )
 
 // Commands returns them all.
@@ -35,8 +34,6 @@ type run struct {
 	earlier bool
 	// site is what the endpoints have said of the group that a restore is for.
 	site []sighting
-	// names is for calls that do without the client.
-	names *lookup.Turns
 	// ctx ends at Ctrl-C.
 	ctx     context.Context
 	command *cobra.Command
@@ -51,7 +48,7 @@ type run struct {
 
 // connected gives a command the flags that reach a group, and an action.
 func connected(command *cobra.Command, action func(*run) error) *cobra.Command {
-	r := &run{command: command, names: new(lookup.Turns)}
+	r := &run{command: command}
 	flags := command.Flags()
 	flags.StringSliceVar(&r.endpoints, "endpoints", nil, "the replicas' client addresses (default: $KEELHAUL_ENDPOINTS, or the nine that \"keelhaul up\" starts)")
 	flags.StringVar(&r.group, "group", os.Getenv("KEELHAUL_GROUP"), "use only the group with this id, which \"keelhaul status --json\" shows ($KEELHAUL_GROUP)")

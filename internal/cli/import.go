@@ -20,7 +20,7 @@ import (
 type importFlags struct {
 	from                    []string
 	cacert, cert, key, user string
-	replace                 bool
+	allowed                 consent
 }
 
 func importCommand() *cobra.Command {
@@ -42,7 +42,7 @@ it after that revision is not copied, so stop its writers first.`,
 	flags.StringVar(&f.cert, "from-cert", "", "the certificate to show etcd")
 	flags.StringVar(&f.key, "from-key", "", "its private key")
 	flags.StringVar(&f.user, "from-user", "", "NAME:PASSWORD, if etcd wants them ($ETCDCTL_USER)")
-	addReplaceFlag(command, &f.replace)
+	f.allowed.addFlags(command)
 	cobra.CheckErr(command.MarkFlagRequired("from"))
 	return command
 }
@@ -74,7 +74,8 @@ func (f *importFlags) run(r *run) error {
 	if err != nil {
 		return fromEtcd(err)
 	}
-	allowed := consent{replace: f.replace, group: unnamed} // --from has said whose keys these are
+	allowed := f.allowed
+	allowed.group = unnamed // --from has said whose keys these are
 	if err := r.takes(summary, allowed); err != nil {
 		return err
 	}

@@ -83,7 +83,8 @@ If some cannot be read or given, no key is changed.`,
 		case check:
 			return r.print(summaryOf(verified.Summary), "intact: %v", summaryOf(verified.Summary))
 		case part.prefix != "":
-			return part.run(r, from.pages, verified, allowed)
+			withCut := from.nameCut(r)
+			return withCut(part.run(r, from.pages, verified, allowed))
 		}
 		if err := r.admit(verified.Summary, allowed); err != nil {
 			return err
@@ -91,7 +92,8 @@ If some cannot be read or given, no key is changed.`,
 		if err := revoked.giveFirst(r, &from, verified); err != nil {
 			return err
 		}
-		return r.send(from.pages, verified, allowed)
+		withCut := from.nameCut(r)
+		return withCut(r.send(from.pages, verified, allowed))
 	}))
 	from.addFlags(command)
 	revoked.addFlags(command)
@@ -102,7 +104,7 @@ If some cannot be read or given, no key is changed.`,
 	command.Flags().BoolVar(&part.notCounters, "not-counters", false, "with --prefix, say that no producer adds to the numbers there, as with setpoints")
 	command.Flags().BoolVar(&allowed.drill, "drill", false, drillUsage)
 	command.Flags().BoolVar(&allowed.takeOver, "take-over", false, takeOverUsage)
-	addReplaceFlag(command, &allowed.replace)
+	allowed.addFlags(command)
 	command.MarkFlagsMutuallyExclusive("check", "prefix", "revocations-only", "drill", "take-over")
 	return command
 }
@@ -116,13 +118,14 @@ func scratchFile() (*os.File, error) {
 	return file, os.Remove(file.Name())
 }
 
-func addReplaceFlag(command *cobra.Command, replace *bool) {
-	command.Flags().BoolVar(replace, "replace", false, "go ahead even if the group has keys, leases or producers, which are deleted")
+func (c *consent) addFlags(command *cobra.Command) {
+	command.Flags().BoolVar(&c.ignoreRoom, "ignore-room", false, ignoreRoomUsage)
+	command.Flags().BoolVar(&c.replace, "replace", false, "go ahead even if the group has keys, leases or producers, which are deleted")
 }
 
 // consent is what the user has allowed a restore to do.
 type consent struct {
-	replace, drill, takeOver bool
+	replace, drill, takeOver, ignoreRoom bool
 	// group is the one whose backup is expected, if it was named.
 	group string
 }
@@ -187,7 +190,7 @@ func (r *run) admit(summary *pb.Summary, allowed consent) error {
 	if err := r.takes(summary, allowed); err != nil {
 		return err
 	}
-	if err := r.requireRoom(r.site, summary); err != nil || !r.config.ForReserve || allowed.drill || allowed.takeOver {
+	if err := r.requireRoom(summary, allowed); err != nil || !r.config.ForReserve || allowed.drill || allowed.takeOver {
 		return err
 	}
 	return r.confirmTakeover()

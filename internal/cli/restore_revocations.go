@@ -205,13 +205,14 @@ func (r *run) revoke(signed []byte) (stored []byte, authority *x509.Certificate,
 	defer cancel()
 	var calls sync.WaitGroup
 	var first sync.Once
-	failures, answered := make([]error, len(r.config.Endpoints)), false
-	for i, endpoint := range r.config.Endpoints {
+	targets := targetsOf(ctx, r.config.Endpoints)
+	failures, answered := make([]error, len(targets)), false
+	for i, to := range targets {
 		calls.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(askAgainAfter) {
 				var answer *pb.Revocations
 				var from peer.Peer
-				err := r.callAlone(endpoint, func(replica pb.KeelhaulClient) (err error) {
+				err := r.callAt(to, func(replica pb.KeelhaulClient) (err error) {
 					answer, err = replica.Revoke(ctx, &pb.Revocations{List: signed}, grpc.MaxCallRecvMsgSize(rights.MaxListBytes), grpc.Peer(&from))
 					return err
 				})
@@ -223,7 +224,7 @@ func (r *run) revoke(signed []byte) (stored []byte, authority *x509.Certificate,
 					failures[i] = pb.Error_ERROR_DENIED
 					cancel()
 				case failures[i] == nil || ctx.Err() == nil:
-					failures[i] = fmt.Errorf("%s: %s", addressOf(endpoint), refusal.Message())
+					failures[i] = fmt.Errorf("%v: %s", to, refusal.Message())
 				}
 			}
 		})

@@ -22,23 +22,35 @@ import (
 // roomFor is what a replica may write for a restore before it frees anything: the log, the staged keys, and those put in place.
 func roomFor(summary *pb.Summary) uint64 { return 3*uint64(max(summary.DataBytes, 0)) + roomToSpare }
 
-const roomToSpare = 32 << 20
+const roomToSpare = 48 << 20
 
-// requireRoom returns an error if some disks of a site are too small, unless those of a majority are known not to be.
-func (r *run) requireRoom(site []sighting, summary *pb.Summary) error {
+const ignoreRoomUsage = "go ahead even if the replicas' disks seem too small; a group whose disks fill serves nothing until they have room"
+
+// requireRoom returns an error if some disks of the site are too small, unless those of a majority are known not to be.
+func (r *run) requireRoom(summary *pb.Summary, allowed consent) error {
+	response, err := r.state()
+	if err != nil || allowed.ignoreRoom {
+		return err
+	}
 	var members []*pb.Member
 	var id uint64
-	addresses := map[string]bool{}
-	for _, one := range site {
-		addresses[one.address], members, id = true, one.Members, one.SiteId
+	targets := map[target]bool{}
+	for _, one := range r.site {
+		targets[one.target], members, id = true, one.Members, one.SiteId
+		for _, fellow := range one.fellows {
+			targets[fellow] = true
+		}
 	}
-	for _, member := range members {
-		addresses[addressOf(member.ClientUrl)] = true
+	state, kept := response.GetStatus(), uint64(0)
+	if state.GetKeys()+state.GetLeases() > 0 {
+		kept = 3 * uint64(state.DataBytes+state.HistoryBytes)
 	}
-	reports := r.surveyRoom(slices.Collect(maps.Keys(addresses)), id, len(members))
-	switch enough, short := judgeRoom(members, reports, roomFor(summary)); {
+	reports := r.surveyRoom(slices.Collect(maps.Keys(targets)), id, len(members))
+	switch enough, short := judgeRoom(members, reports, roomFor(summary), kept); {
+	case short != nil && !enough && state.GetReserve() && !allowed.drill: // It has nothing to lose, and the need is an estimate.
+		r.warn("The takeover may fail for want of room:\n%v", short)
 	case short != nil && !enough:
-		return fmt.Errorf("it does not fit the disks, and the group would serve nothing once they were full:\n%w\nNothing was changed. Make room there", short)
+		return fmt.Errorf("it does not fit the disks, and the group would serve nothing once they were full:\n%w\nNothing was changed. Make room there, or add --ignore-room", short)
 	case short != nil:
 		r.warn("A majority has room for this, but these may stop until you make some:\n%v", short)
 	case !enough:
@@ -48,21 +60,23 @@ func (r *run) requireRoom(site []sighting, summary *pb.Summary) error {
 }
 
 // judgeRoom reports whether a majority of the voters has room, and names the members that lack it.
-func judgeRoom(members []*pb.Member, reports map[string]room.Report, each uint64) (enough bool, short error) {
-	sharers := map[string]uint64{}
+// A replica uses its own files again, as after a drill, but for so many bytes that are kept for its present state.
+func judgeRoom(members []*pb.Member, reports map[string]room.Report, each, kept uint64) (enough bool, short error) {
+	sharers, reusable := map[string]uint64{}, map[string]uint64{}
 	for _, report := range reports {
 		sharers[report.Disk]++
+		reusable[report.Disk] += max(report.OwnBytes, kept) - kept
 	}
 	voters, roomy := 0, 0
 	for _, member := range members {
 		report, known := reports[member.Name]
-		needed := each * sharers[report.Disk]
-		if known && report.FreeBytes < needed {
+		usable, needed := report.FreeBytes+reusable[report.Disk], each*sharers[report.Disk]
+		if known && usable < needed {
 			whose := "it needs"
 			if needed > each {
 				whose = fmt.Sprintf("the %d replicas on that disk need", sharers[report.Disk])
 			}
-			short = errors.Join(short, fmt.Errorf("  %s has %s free, and %s %s", member.Name, size(int64(report.FreeBytes)), whose, size(int64(needed))))
+			short = errors.Join(short, fmt.Errorf("  %s has room for %s, and %s %s", member.Name, size(int64(usable)), whose, size(int64(needed))))
 		} else if known && !member.Standby {
 			roomy++
 		}
@@ -74,15 +88,15 @@ func judgeRoom(members []*pb.Member, reports map[string]room.Report, each uint64
 }
 
 // surveyRoom returns the reports of a site's replicas, by name. Once a majority has answered, the others get little longer.
-func (r *run) surveyRoom(addresses []string, site uint64, members int) map[string]room.Report {
+func (r *run) surveyRoom(targets []target, site uint64, members int) map[string]room.Report {
 	ctx, cancel := context.WithTimeout(r.ctx, min(r.timeout, strangersWait))
 	defer cancel()
 	reports := map[string]room.Report{}
 	var mutex sync.Mutex
 	var asking sync.WaitGroup
-	for _, address := range addresses {
+	for _, to := range targets {
 		asking.Go(func() {
-			report, err := r.askRoom(ctx, address)
+			report, err := r.askRoom(ctx, to)
 			if err != nil || report.Site != site {
 				return
 			}
@@ -97,16 +111,16 @@ func (r *run) surveyRoom(addresses []string, site uint64, members int) map[strin
 	return reports
 }
 
-func (r *run) askRoom(ctx context.Context, address string) (report room.Report, _ error) {
+func (r *run) askRoom(ctx context.Context, to target) (report room.Report, _ error) {
 	scheme := "http://"
-	if r.config.TLS != nil || slices.ContainsFunc(r.config.Endpoints, isHTTPS) {
+	if r.isSecure() {
 		scheme = "https://"
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, scheme+address+room.Path, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, scheme+to.address+room.Path, nil)
 	if err != nil {
 		return report, err
 	}
-	dial := func(ctx context.Context, _, address string) (net.Conn, error) { return r.names.Dial(ctx, address) }
+	dial := func(ctx context.Context, _, address string) (net.Conn, error) { return to.dial(ctx, address) }
 	response, err := (&http.Transport{TLSClientConfig: r.config.TLS, DisableKeepAlives: true, DialContext: dial}).RoundTrip(request)
 	if err != nil {
 		return report, err

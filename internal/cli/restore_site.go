@@ -24,13 +24,15 @@ import (
 
 const (
 	// strangersWait is for an endpoint that may be of any site, and membersWait for one that a site has called its own.
-	strangersWait, membersWait    = 10 * time.Second, 300 * time.Millisecond
-	askAgainAfter, askBesideAfter = 100 * time.Millisecond, 2 * time.Second
+	strangersWait, membersWait = 10 * time.Second, 300 * time.Millisecond
+	askAgainAfter              = 100 * time.Millisecond
 )
 
-// A sighting is what an endpoint has said of its site, or why it has not.
+// A sighting is what one host of an endpoint has said of its site, or why it has not.
 type sighting struct {
-	address string
+	target
+	// fellows are the members that it has named.
+	fellows []target
 	*pb.MembersResponse
 	silence error
 }
@@ -57,9 +59,9 @@ func (r *run) requireOneSite() error {
 	for i, one := range answers {
 		for _, other := range answers[:i] {
 			if one.GroupId != other.GroupId {
-				return fmt.Errorf("%s is of group %s, and %s of group %s\n%s", other.address, groupName(other.GroupId), one.address, groupName(one.GroupId), advice)
+				return fmt.Errorf("%s is of group %s, and %s of group %s\n%s", other.target, groupName(other.GroupId), one.target, groupName(one.GroupId), advice)
 			} else if one.SiteId != other.SiteId && one.SiteId != 0 && other.SiteId != 0 {
-				return fmt.Errorf("%s and %s are of two sites, such as a group and its reserve\n%s", other.address, one.address, advice)
+				return fmt.Errorf("%s and %s are of two sites, such as a group and its reserve\n%s", other.target, one.target, advice)
 			}
 		}
 	}
@@ -78,7 +80,7 @@ func (r *run) requireSiteOf(dir string) error {
 	if err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(r.sightEndpoints(), func(s sighting) bool { return s.isOf(meant) }) {
+	if !slices.ContainsFunc(r.site, func(s sighting) bool { return s.isOf(meant) }) {
 		return fmt.Errorf("no endpoint says that it is of the site in --dir %s\nNothing was changed. Give that site's replicas in --endpoints", dir)
 	}
 	return nil
@@ -101,80 +103,57 @@ func (r *run) strangers(seen []sighting) (unknown []error) {
 	guessed := len(r.endpoints) == 0 && os.Getenv("KEELHAUL_ENDPOINTS") == "" // A local group may have fewer than the default nine.
 	for _, one := range seen {
 		vouches := func(s sighting) bool {
-			return s.MembersResponse != nil && (guessed || s.address == one.address ||
-				slices.ContainsFunc(s.Members, func(m *pb.Member) bool { return addressOf(m.ClientUrl) == one.address }))
+			return s.MembersResponse != nil && (guessed || s.mayBe(one.target) || slices.ContainsFunc(s.fellows, one.mayBe))
 		}
 		if !slices.ContainsFunc(seen, vouches) {
-			unknown = append(unknown, fmt.Errorf("%s: %w", one.address, one.silence))
+			unknown = append(unknown, fmt.Errorf("%v: %w", one.target, one.silence))
 		}
 	}
 	return unknown
 }
 
-func (r *run) sightEndpoints() []sighting {
+// sightEndpoints asks every host of every endpoint, since a client may go to any of them.
+func (r *run) sightEndpoints() (seen []sighting) {
 	ctx, cancel := context.WithTimeout(r.ctx, min(r.timeout, strangersWait))
 	defer cancel()
-	seen := make([]sighting, len(r.config.Endpoints))
-	for i, endpoint := range r.config.Endpoints {
-		seen[i] = sighting{address: addressOf(endpoint), silence: context.DeadlineExceeded}
+	for _, one := range targetsOf(ctx, r.config.Endpoints) {
+		seen = append(seen, sighting{target: one, silence: context.DeadlineExceeded})
 	}
 	var mutex sync.Mutex
 	var asking sync.WaitGroup
-	// try reports whether the endpoint has answered, to it or to another try.
-	try := func(i int) bool {
-		var answer *pb.MembersResponse
-		err := r.callAlone(r.config.Endpoints[i], func(replica pb.KeelhaulClient) (err error) {
-			answer, err = replica.Members(ctx, new(pb.MembersRequest))
-			return err
-		})
-		mutex.Lock()
-		defer mutex.Unlock()
-		if err != nil && ctx.Err() == nil {
-			seen[i].silence = errors.New(status.Convert(err).Message())
-		} else if err == nil {
-			if seen[i].MembersResponse = answer; len(r.strangers(seen)) == 0 {
-				time.AfterFunc(membersWait, cancel)
+	for i, one := range slices.Clone(seen) {
+		asking.Go(func() {
+			for ctx.Err() == nil {
+				err := r.callAt(one.target, func(replica pb.KeelhaulClient) (err error) {
+					one.MembersResponse, err = replica.Members(ctx, new(pb.MembersRequest))
+					return err
+				})
+				if err != nil && ctx.Err() == nil {
+					one.silence = errors.New(status.Convert(err).Message())
+				}
+				one.fellows = membersIn(ctx, one.MembersResponse)
+				mutex.Lock()
+				if seen[i] = one; err == nil && len(r.strangers(seen)) == 0 {
+					time.AfterFunc(membersWait, cancel)
+				}
+				if mutex.Unlock(); err == nil {
+					return
+				}
+				time.Sleep(askAgainAfter)
 			}
-		}
-		return seen[i].MembersResponse != nil
-	}
-	for i := range seen {
-		asking.Go(func() { insist(ctx, func() bool { return try(i) }) })
+		})
 	}
 	asking.Wait()
-	mutex.Lock()
-	defer mutex.Unlock()
-	return slices.Clone(seen)
+	return seen
 }
 
-// insist returns once a try has succeeded. It begins the next beside one that hangs, since a name may have another address.
-func insist(ctx context.Context, try func() bool) {
-	for ended := make(chan bool); ; time.Sleep(askAgainAfter) {
-		go func() {
-			select {
-			case ended <- try():
-			case <-ctx.Done():
-			}
-		}()
-		select {
-		case succeeded := <-ended:
-			if succeeded {
-				return
-			}
-		case <-time.After(askBesideAfter):
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-// callAlone makes calls at one endpoint, on a connection of their own.
-func (r *run) callAlone(endpoint string, call func(pb.KeelhaulClient) error) error {
+// callAt makes calls at one target, on a connection of their own.
+func (r *run) callAt(to target, call func(pb.KeelhaulClient) error) error {
 	security := insecure.NewCredentials()
-	if r.config.TLS != nil || isHTTPS(endpoint) {
+	if r.isSecure() {
 		security = credentials.NewTLS(r.config.TLS)
 	}
-	conn, err := grpc.NewClient("passthrough:///"+addressOf(endpoint), grpc.WithTransportCredentials(security), grpc.WithContextDialer(r.names.Dial))
+	conn, err := grpc.NewClient("passthrough:///"+to.address, grpc.WithTransportCredentials(security), grpc.WithContextDialer(to.dial))
 	if err != nil {
 		return err
 	}
@@ -182,7 +161,9 @@ func (r *run) callAlone(endpoint string, call func(pb.KeelhaulClient) error) err
 	return call(pb.NewKeelhaulClient(conn))
 }
 
-func isHTTPS(endpoint string) bool { return strings.HasPrefix(endpoint, "https://") }
+func (r *run) isSecure() bool {
+	return r.config.TLS != nil || slices.ContainsFunc(r.config.Endpoints, func(endpoint string) bool { return strings.HasPrefix(endpoint, "https://") })
+}
 
 func addressOf(endpoint string) string {
 	return strings.TrimSuffix(strings.TrimPrefix(strings.TrimPrefix(endpoint, "https://"), "http://"), "/")

@@ -32,9 +32,10 @@ func TestARestoreNeedsRoomOnAMajorityAndCountsADiskOnce(t *testing.T) {
 		{map[string]room.Report{"r1": {Disk: "a", FreeBytes: 19}, "r2": {Disk: "a", FreeBytes: 19}}, false, true},
 		{map[string]room.Report{"r1": {Disk: "a", FreeBytes: 20}, "r2": {Disk: "a", FreeBytes: 20}, "r3": {Disk: "b"}}, true, true},
 		{map[string]room.Report{"r1": {Disk: "a", FreeBytes: 10}, "r2": {Disk: "b"}, "r4": {Disk: "c", FreeBytes: 10}}, false, true},
+		{map[string]room.Report{"r1": {Disk: "a", FreeBytes: 4, OwnBytes: 11}, "r2": {Disk: "b", OwnBytes: 15}, "r3": {Disk: "c", OwnBytes: 14}}, true, true},
 		{nil, false, false},
 	} {
-		if enough, short := judgeRoom(members, c.reports, 10); enough != c.enough || (short != nil) != c.short {
+		if enough, short := judgeRoom(members, c.reports, 10, 5); enough != c.enough || (short != nil) != c.short {
 			t.Error(c.reports, enough, short)
 		}
 	}

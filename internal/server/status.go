@@ -104,6 +104,7 @@ func (s *server) reportRoom(w http.ResponseWriter, _ *http.Request) {
 		return
 	}
 	report.Site, report.Name = s.config.SiteID(), s.config.Name
+	report.OwnBytes = room.Taken(filepath.Join(s.config.DataDir, LogDirectory), filepath.Join(s.config.DataDir, CheckpointDirectory))
 	_ = json.NewEncoder(w).Encode(report) // fails only if the client has gone
 }
 

@@ -11,7 +11,7 @@
 - Go and the gateway share a dialer. They give a name as many places as it has hosts, so a late call is copied, and a second link is opened, as with a list.
 - Python stays with an address until it leaves that endpoint.
 - libcurl always begins with the first address. So C refuses it a socket, or an old connection, for one that has failed, until no other is left.
-- `restore` asks an endpoint for its site again beside a call that hangs.
+- `restore` [asks every address](a-name-hid-a-second-site-from-a-restore.md) for its site.
 
 The dialer alone was not enough for the gateway: a replica that is cut off keeps its link, and the gateway opened only one for each endpoint.
 Go's own dialer would have sent a keep-alive every 15 s, where gRPC's leaves that to the system, so the client sets that too.

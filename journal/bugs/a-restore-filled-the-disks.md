@@ -9,7 +9,7 @@
 **Fix.** Each replica tells a client with all rights how much its disk has free, and which disk that is. Before anything changes, `restore` and `import` ask all members.
 If one is short, and no majority is known to have room, they refuse. Replicas that share a disk, as those of `keelhaul up` do, need the sum.
 
-A replica needs three times the data, and 32 MiB. We measured the growth of one replica's directory, every 50 ms, during a restore into an empty group:
+A replica needs three times the data, and 48 MiB. We measured the growth of one replica's directory, every 50 ms, during a restore into an empty group:
 
 | data | values | growth |
 | --- | --- | --- |
@@ -18,6 +18,9 @@ A replica needs three times the data, and 32 MiB. We measured the growth of one 
 | 145 MiB | 30 B | 276 MiB |
 
 A minority that is short only gets a warning. Otherwise one full disk would bar the recovery of a region.
+
+The first version counted only free bytes. A second tester then had a takeover refused because its own drill had left 87 MiB of log and checkpoints, which the replica would have used again.
+So a replica's own files count, beyond three times its present state. A takeover is only warned, since a waiting reserve has nothing to lose, and `--ignore-room` overrules the estimate.
 
 **Test.** `TestARestoreThatWouldFillTheDisksIsRefused`, `TestARestoreNeedsRoomOnAMajorityAndCountsADiskOnce`.
 

@@ -1,6 +1,10 @@
 package recovery
 
 import (
+	"io"
+	"net"
+	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -89,4 +93,37 @@ func TestOfTwoReservesThatTakeOverTheLaterOutranksTheOther(t *testing.T) {
 	north.refuses("nothing was retired", "retire", "--dir", west.Dir(), "--for", south.Dir())
 	north.run("retire", "--dir", south.Dir(), "--for", west.Dir())
 	south.awaitAll("retired")
+}
+
+func TestARestoreSeesEveryHostOfAName(t *testing.T) {
+	hosts := filepath.Join(t.TempDir(), "hosts")
+	must(0, os.WriteFile(hosts, []byte("127.0.0.1 grid.test\n127.0.0.2 grid.test\n"), 0o600))
+	named := []string{"--map-root-user", "--mount", "sh", "-c", `mount --bind "$0" /etc/hosts && exec "$@"`, hosts}
+	if exec.Command("unshare", append(named, "true")...).Run() != nil {
+		t.Skip("a file of hosts of its own takes user namespaces")
+	}
+	north, south, file := sites(t, cluster.Options{Replicas: 1})
+	_, port, _ := net.SplitHostPort(north.Endpoints()[0])
+	refuses := func(why string) {
+		for _, flags := range [][]string{nil, {"--dir", south.Dir()}} {
+			args := slices.Concat(named, []string{binary, "restore", file, "--replace", "--endpoints", "grid.test:" + port}, flags)
+			if output, err := exec.Command("unshare", args...).CombinedOutput(); err == nil || !strings.Contains(string(output), why) {
+				t.Fatalf("%q: %v\n%s", flags, err, output)
+			}
+		}
+	}
+	second := must(net.Listen("tcp", "127.0.0.2:"+port))
+	defer second.Close()
+	go func() {
+		for near, err := second.Accept(); err == nil; near, err = second.Accept() {
+			if far, err := net.Dial("tcp", south.Endpoints()[0]); err == nil {
+				go func() { io.Copy(near, far); near.Close() }()
+				go func() { io.Copy(far, near); far.Close() }()
+			}
+		}
+	}()
+	refuses("two sites")
+	second.Close()
+	refuses("may be of another site")
+	north.stock(north.Endpoints()...).reads("lost")
 }

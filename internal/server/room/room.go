@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"syscall"
 )
@@ -21,6 +22,22 @@ type Report struct {
 	Disk string `json:"disk"`
 	// FreeBytes is what an unprivileged process may still use.
 	FreeBytes uint64 `json:"free_bytes"`
+	// OwnBytes is what its log and its checkpoints take.
+	OwnBytes uint64 `json:"own_bytes"`
+}
+
+// Taken returns the room that the files of some flat directories take. What cannot be read counts for nothing.
+func Taken(dirs ...string) (bytes uint64) {
+	for _, dir := range dirs {
+		entries, _ := os.ReadDir(dir)
+		for _, entry := range entries {
+			var file syscall.Stat_t
+			if syscall.Stat(filepath.Join(dir, entry.Name()), &file) == nil {
+				bytes += uint64(file.Blocks) * 512
+			}
+		}
+	}
+	return bytes
 }
 
 // At reports on the file system of a path, on a machine with some id of its boot.
