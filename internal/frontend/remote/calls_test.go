@@ -188,13 +188,15 @@ func TestAWriteIsWithdrawnBeforeItsPermitLapses(t *testing.T) {
 
 // The link holds a write and the news of its client, for less time than makes the gateway leave it.
 func TestAWriteDoesNotStartOnOldNewsOfItsClient(t *testing.T) {
-	for name, c := range map[string]struct{ deadline, hangsUp, held time.Duration }{
+	for name, c := range map[string]struct{ deadline, hangsUp, held, later time.Duration }{
 		"that hangs up":   {hangsUp: 10 * ms, held: 70 * ms},
 		"with a deadline": {deadline: 20 * ms, held: 21 * ms},
+		// Otherwise the link's word of each second may be ahead of the write, and hold it up until any permit has lapsed.
+		"with a deadline, on a quiet link": {deadline: 20 * ms, held: 21 * ms, later: 437 * ms},
 	} {
 		story(t, 1, func(r *rig) {
 			g, hasty := r.gateway(), new(client)
-			time.Sleep(2 * time.Second)
+			time.Sleep(2*time.Second + c.later)
 			p := g.inUse()
 			p.up.shut.Store(true)
 			if p.lingers.Store(true); c.deadline > 0 {
