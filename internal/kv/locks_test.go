@@ -236,3 +236,18 @@ func TestAReleaseEndsOnlyAHoldThatItsLineTookBefore(t *testing.T) {
 		t.Error("a hold that was taken up is not its new line's, or a plain key is spared")
 	}
 }
+
+func BenchmarkAStepOfTheLastWaiter(b *testing.B) {
+	for _, waiters := range []int64{10, 10_000} {
+		b.Run(fmt.Sprint(waiters), func(b *testing.B) {
+			r, ask := newRigWithChunks(b, Limits{}, 4096), &pb.AcquireRequest{Name: text("x")}
+			for range waiters {
+				ask.Lease++
+				r.must(grant(ask.Lease, 60), leased(string(ask.Key()), ask.Lease))
+			}
+			for b.Loop() {
+				r.must(ask)
+			}
+		})
+	}
+}

@@ -6,6 +6,6 @@
 
 **Cause.** A poll that won took four requests, each across the link, and the hold counts from when the poll was sent.
 
-**Fix.** [It takes one](../clients/decide-locks-in-the-state-machine.md).
+**Fix.** [It takes two](../clients/decide-locks-in-the-state-machine.md). With the two of its first renewal that is 2.4 s on such a link, where it was 3.6 s. These are counted, and not measured.
 
-**Test.** `TestAPollThatWinsAfterALossTakesOneStep`.
+**Test.** `TestAPollThatWinsAfterALossTakesTwoSteps`.

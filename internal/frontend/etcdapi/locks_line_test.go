@@ -73,6 +73,33 @@ func TestAMutexWithAShortLeaseIDIsSparedALateDelete(t *testing.T) {
 	})
 }
 
+// busy is a group whose entries have no room for a step of a lock.
+type busy struct {
+	backend.Backend
+	until time.Time
+}
+
+func (b busy) Submit(request backend.Request, done func(backend.Reply, error)) {
+	if r, _ := v1.UnwrapRequest(request.Wrapped); r.GetAcquire().GetToken() != 0 && time.Now().Before(b.until) {
+		done(backend.Reply{Wrapped: v1.WrapResponse(&v1.Response{Error: v1.Error_ERROR_BUSY}, request.Wrapped)}, nil)
+	} else {
+		b.Backend.Submit(request, done)
+	}
+}
+
+func TestAWaiterOutlastsABusyGroup(t *testing.T) {
+	for name, enter := range entrances {
+		play(t, func(s *scene) {
+			s.backend = busy{s.group, time.Now().Add(5 * time.Second)}
+			key, waiter := s.hold(1), enter(s, 2)
+			s.unlockKey(key)
+			if time.Sleep(5 * time.Second); !waiter.holds() {
+				s.Error(name, "got", waiter.err)
+			}
+		})
+	}
+}
+
 // noteOfFirst is that of the first key of the queue "x".
 func noteOfFirst(b *backendtest.Backend) int64 {
 	front := queue.Front([]byte("x"))

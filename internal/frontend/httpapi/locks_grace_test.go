@@ -92,12 +92,32 @@ func (s *scene) stepsToWin() (steps int) {
 }
 
 // A hold counts from when its poll was sent, so on a far link each step shortens it.
-func TestAPollThatWinsAfterALossTakesOneStep(t *testing.T) {
+func TestAPollThatWinsAfterALossTakesTwoSteps(t *testing.T) {
 	play(t, func(s *scene) {
-		if steps := s.stepsToWin(); steps > 1 {
+		if steps := s.stepsToWin(); steps > 2 {
 			s.Error("it took", steps)
 		}
 	})
+}
+
+func TestAPollThatIsStillBehindAnotherKeyWritesNothing(t *testing.T) {
+	play(t, func(s *scene) {
+		holder, waiter := s.lease(10), s.lease(10)
+		s.postf("lock", lockBody, holder, 0).has(`"held":true`)
+		s.postf("lock", lockBody, waiter, 0).has(`"held":false`)
+		s.backend = onlyReads{s.group}
+		s.postf("lock", lockBody, waiter, 500).has(`"held":false`)
+	})
+}
+
+type onlyReads struct{ backend.Backend }
+
+func (o onlyReads) Submit(request backend.Request, done func(backend.Reply, error)) {
+	if request.ReadOnly {
+		o.Backend.Submit(request, done)
+	} else {
+		done(backend.Reply{}, backend.ErrRefused)
+	}
 }
 
 func TestAWaiterAtTheHeadIsNotNamedAfterASecondBlackoutButAHolderIs(t *testing.T) {

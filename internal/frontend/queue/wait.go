@@ -131,7 +131,8 @@ func (q Queues) pursue(ctx context.Context, p *Place, suffices func(*v1.Response
 func (p *Place) mayRepeat(err error) bool {
 	// A recipe's transaction must say whether it has created its key.
 	untold := p.isRecipe() && p.claimant != v1.Claimant_CLAIMANT_WAITER && errors.Is(err, backend.ErrUnknown)
-	return p.asked && !untold && p.sound() && (passing(err) || errors.Is(err, watch.ErrDamaged) || errors.Is(err, watch.ErrStalled))
+	passes := passing(err) || err == v1.Error_ERROR_BUSY || errors.Is(err, watch.ErrDamaged) || errors.Is(err, watch.ErrStalled)
+	return p.asked && !untold && p.sound() && passes
 }
 
 func (q Queues) step(ctx context.Context, p *Place, step v1.AcquireStep) (*v1.Response, error) {
@@ -143,7 +144,7 @@ func (q Queues) step(ctx context.Context, p *Place, step v1.AcquireStep) (*v1.Re
 
 // ask takes one step, and notes what that says of the place. A refusal, and a place that is gone, are errors.
 func (q Queues) ask(ctx context.Context, p *Place) (*v1.Response, error) {
-	response, err := q.step(ctx, p, v1.AcquireStep_ACQUIRE_STEP_ASK)
+	response, err := q.lookOrAsk(ctx, p)
 	switch {
 	case p.claimant == v1.Claimant_CLAIMANT_WAITER && (err == v1.Error_ERROR_DENIED || err == v1.Error_ERROR_LEASE_NOT_FOUND):
 		response, err = q.step(ctx, p, v1.AcquireStep_ACQUIRE_STEP_LOOK) // the key may be another's
@@ -178,6 +179,16 @@ func (q Queues) ask(ctx context.Context, p *Place) (*v1.Response, error) {
 		return nil, q.refuse(ctx, p, place.Loss)
 	}
 	return response, nil
+}
+
+// lookOrAsk keeps a poll that is still behind another key out of the log. Each step visits the whole queue, and all its clients poll.
+func (q Queues) lookOrAsk(ctx context.Context, p *Place) (*v1.Response, error) {
+	if p.polls() && !p.asked {
+		if seen, _ := q.step(ctx, p, v1.AcquireStep_ACQUIRE_STEP_LOOK); seen.GetAcquire().GetVerdict() == v1.Verdict_VERDICT_BEHIND {
+			return seen, nil
+		}
+	}
+	return q.step(ctx, p, v1.AcquireStep_ACQUIRE_STEP_ASK)
 }
 
 // wait returns when it is time to ask again: after a response, or without one after a step that has failed.
