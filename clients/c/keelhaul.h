@@ -196,7 +196,8 @@ kh_status kh_lock_with_value(kh_client *client, const char *name, const void *va
 uint64_t kh_lock_token(const kh_lease *lock);
 
 /* For how long a lease or lock cannot run out. This reads the clock, so it is right even just after a pause.
- * Once it is 0 it stays so. If another client revokes the lease, that shows at the next renewal. */
+ * Once it is 0 it stays so. If another client revokes the lease, that shows at the next renewal, and for a
+ * lock as soon as its watch tells. */
 int64_t kh_remaining_ms(const kh_lease *lease);
 
 /* Asks for one call, when the time that remains has become 0. */

@@ -14,4 +14,6 @@ So only the group could prevent the overlap. But a deletion or a revocation is a
 
 **Wrong guesses.** None.
 
+**Since then.** [Python and C watch the key too](../bugs/python-and-c-learnt-late-that-a-locks-key-was-gone.md).
+
 The expected failure is `TestKnownBugAHolderLearnsLateThatItsKeyWasDeleted`.

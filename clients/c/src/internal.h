@@ -161,6 +161,7 @@ struct kh_client {
     size_t descriptors;
     struct call *calls;
     struct task *tasks;
+    int watched_locks;
     bool reporting;
     bool unreported; /* A watch has lines left for the next turn. */
 

@@ -4,6 +4,8 @@
 #include "internal.h"
 
 enum { LOCK_POLL_MS = 500 };
+/* A watch takes a connection, so brief holds get none, and nor do more than so many locks of a client. */
+enum { WATCH_AFTER_MS = 250, MAX_WATCHED = 16 };
 
 struct kh_lease {
     struct task task; /* Its call is a renewal. */
@@ -14,6 +16,8 @@ struct kh_lease {
     bool lost;
     pid_t holder; /* It may release the lease at any moment, so a child is sure of no time. */
     cJSON *fence; /* once it holds a lock */
+    int64_t won;
+    kh_watcher *watcher; /* of the lock's key */
     void (*on_lost)(void *);
     void *arg;
 };
@@ -53,6 +57,33 @@ static void start_renewal(kh_lease *lease, struct call *call) {
     khi_start(call, lease->task.client, "lease/renew", request, HARMLESS, kh_remaining_ms(lease));
 }
 
+static void on_key(void *arg, const kh_change *change) {
+    kh_lease *lease = arg;
+    lease->lost |= !change->error && (change->count == 0 || !change->entries[change->count - 1].value);
+}
+
+static void stop_watching(kh_lease *lease) {
+    lease->task.client->watched_locks -= lease->watcher != NULL;
+    kh_unwatch(lease->watcher);
+    lease->watcher = NULL;
+}
+
+/* If the watch fails, the next renewal still finds the key gone. */
+static void watch_key(kh_lease *lease) {
+    kh_client *client = lease->task.client;
+    bool due = lease->fence && !lease->watcher && khi_now() - lease->won >= WATCH_AFTER_MS;
+    if (kh_remaining_ms(lease) == 0) {
+        stop_watching(lease);
+    } else if (due && client->watched_locks < MAX_WATCHED) {
+        size_t size;
+        char *key = khi_bytes(lease->fence, "key", &size);
+        if (key)
+            lease->watcher = kh_watch(client, key, &(kh_watch_options){.on_change = on_key, .arg = lease});
+        client->watched_locks += lease->watcher != NULL;
+        free(key);
+    }
+}
+
 static void renew(struct task *task) {
     kh_lease *lease = (kh_lease *)task;
     struct call *first = &task->call, *second = &lease->second;
@@ -70,6 +101,7 @@ static void renew(struct task *task) {
     }
     if (first->overdue && second->state == IDLE)
         start_renewal(lease, second);
+    watch_key(lease);
 }
 
 static void report_loss(struct task *task) {
@@ -112,6 +144,7 @@ void kh_release(kh_lease *lease) {
     if (!lease)
         return;
     lease->task.closed = true;
+    stop_watching(lease);
     if (lease->holder != getpid())
         return;
     kh_client *client = lease->task.client;
@@ -136,6 +169,7 @@ static kh_status contend(kh_lease *lease, const cJSON *claim, int64_t wait_ms) {
         lease->fence = khi_with_text(fence, "token", khi_text(call.reply, "token"));
         /* A renewal without the fence does not show that the lock's key is still there. */
         lease->renewed = khi_min(lease->renewed, call.attempt.began);
+        lease->won = khi_now();
         stop_renewing(lease);
     }
     khi_clear(&call);

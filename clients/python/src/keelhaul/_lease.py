@@ -3,19 +3,24 @@
 import math
 import threading
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import closing, suppress
 from typing import TypeVar
 
 from ._background import Inheritable, call_back, event_like, now, start, wait
 from ._errors import Error, Refused, Unavailable
 from ._transport import LateAnswer, Transport
-from ._values import Json, bytes_field, bytes_of
+from ._values import Json, Stamp, bytes_field, bytes_of
+from ._watch import watch
 
 # Replicas start their timers after a renewal was sent. This allows for their clocks running 5% fast.
 SURE_SHARE = 0.95
 LOCK_POLL = 0.5  # seconds
+WATCH_AFTER = 0.25  # seconds; this spares brief holds the cost of a watch
+MAX_WATCHED = 16  # in a process, since each takes a connection
 
 AnyLease = TypeVar("AnyLease", bound="Lease")
+
+_watched: set["Lock"] = set()
 
 
 class Lease(Inheritable):
@@ -47,7 +52,8 @@ class Lease(Inheritable):
     def remaining(self) -> float:
         """For how many seconds it cannot run out. This reads the clock, so it is right even just after a pause.
 
-        Once it is zero it stays so. If another client revokes the lease, that shows at the next renewal.
+        Once it is zero it stays so. If another client revokes the lease, that shows at the next renewal, and for a
+        lock as soon as its watch tells.
         """
         with self._mutex:
             return 0 if self._released.is_set() else max(self._renewed + SURE_SHARE * self.ttl - now(), 0)
@@ -121,10 +127,28 @@ class Lock(Lease):
                     self._fence = {"fence": bytes_field("key", bytes_of(reply, "key")) | {"token": reply["token"]}}
                     self._renewed = min(self._renewed, sent)
                     self._on_lost = on_lost
+                    start(self._end_on_deletion, bytes_of(reply, "key"))
                     return
             if not reply["held"] and now() >= deadline:
                 raise Refused("locked", "the lock is held by another")
         raise Unavailable("the lease lapsed while it waited for the lock")
+
+    def _end_on_deletion(self, key: bytes) -> None:
+        """If the watch fails, the next renewal still finds the key gone."""
+        if wait(self._released, WATCH_AFTER) or len(_watched) >= MAX_WATCHED:
+            return
+        _watched.add(self)
+        changes = watch(self._transport, bytes_field("key", key), Stamp(), lambda: not self.held)
+        with suppress(Error), closing(changes):
+            if any(not change.entries for change in changes):
+                with self._mutex:
+                    self._renewed = -math.inf
+                self._ended.set()
+        _watched.discard(self)
+
+    def _part_from_parent(self) -> list[Callable[[], None]]:
+        _watched.discard(self)
+        return super()._part_from_parent()
 
     def _write_fence(self) -> Json:
         """A restore can bring back the key of a hold that is over, so that hold gives a token which no key has."""
