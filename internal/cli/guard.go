@@ -60,7 +60,9 @@ func (r *run) runGuarded(argv, env []string, term *term, stop <-chan struct{}) (
 		return 0, err
 	}
 	defer wire.release()
-	guard := exec.Command(self, append([]string{"guard", fmt.Sprint(theirs.Fd()), wire.String()}, argv...)...)
+	pen := newPen()
+	defer pen.remove()
+	guard := exec.Command(self, append([]string{"guard", fmt.Sprint(theirs.Fd()), wire.String(), string(pen)}, argv...)...)
 	guard.SysProcAttr = &syscall.SysProcAttr{Setsid: !hasTerminal()}
 	guard.Args[0], guard.Env, guard.WaitDelay = os.Args[0], env, killAfter
 	guard.Stdin, guard.Stdout, guard.Stderr = r.command.InOrStdin(), r.out(), r.command.ErrOrStderr()
@@ -88,7 +90,7 @@ func (r *run) runGuarded(argv, env []string, term *term, stop <-chan struct{}) (
 		return 0, err
 	}
 	if !wire.released() {
-		takeOver(inherited, term.deadline())
+		takeOver(pen, inherited, term.deadline())
 	}
 	// The command may have ended before a guard that was killed.
 	if status := uint8(0); binary.Read(ours, binary.BigEndian, &status) == nil {
@@ -99,8 +101,8 @@ func (r *run) runGuarded(argv, env []string, term *term, stop <-chan struct{}) (
 
 // takeOver does the work of a guard that was killed or has crashed. It neither stops nor awaits the children
 // that this process had before the guard, such as a `tee` that takes its output, and so waits for it in turn.
-func takeOver(inherited []int, deadline time.Duration) {
-	stopDescendants(func() map[int]int { return parents(inherited...) }, func() bool {
+func takeOver(pen pen, inherited []int, deadline time.Duration) {
+	stopDescendants(pen, func() map[int]int { return parents(inherited...) }, func() bool {
 		for {
 			if pid, err := syscall.Wait4(-1, nil, syscall.WNOHANG, nil); err == syscall.ECHILD {
 				return true
@@ -119,7 +121,7 @@ func takeOver(inherited []int, deadline time.Duration) {
 
 func guardCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: "guard PIPE TRIPWIRE COMMAND [ARGUMENT...]", Args: cobra.MinimumNArgs(3), Hidden: true, DisableFlagParsing: true,
+		Use: "guard PIPE TRIPWIRE PEN COMMAND [ARGUMENT...]", Args: cobra.MinimumNArgs(4), Hidden: true, DisableFlagParsing: true,
 		RunE: func(_ *cobra.Command, args []string) error {
 			pipe, err := strconv.Atoi(args[0])
 			if err != nil {
@@ -130,7 +132,7 @@ func guardCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			status, err := guard(os.NewFile(uintptr(pipe), "pipe"), args[2:])
+			status, err := guard(os.NewFile(uintptr(pipe), "pipe"), pen(args[2]), args[3:])
 			if wire.release(); err == nil {
 				exit(status)
 			}
@@ -139,7 +141,8 @@ func guardCommand() *cobra.Command {
 	}
 }
 
-func guard(pipe io.ReadWriter, argv []string) (status int, err error) {
+func guard(pipe io.ReadWriter, pen pen, argv []string) (status int, err error) {
+	defer pen.remove()
 	stop := make(chan os.Signal, 1)
 	signal.Notify(stop, syscall.SIGTERM)
 	deadlines := make(chan time.Duration)
@@ -161,9 +164,12 @@ func guard(pipe io.ReadWriter, argv []string) (status int, err error) {
 	defer setSnares()()
 	adoptOrphans()
 	runtime.LockOSThread() // The signal at a parent's death comes when its thread ends.
-	command := exec.Command(argv[0], argv[1:]...)
-	command.Stdin, command.Stdout, command.Stderr, command.SysProcAttr = os.Stdin, os.Stdout, os.Stderr, diesWithParent()
-	if err := command.Start(); err != nil {
+	command, err := pen.start(func() *exec.Cmd {
+		command := exec.Command(argv[0], argv[1:]...)
+		command.Stdin, command.Stdout, command.Stderr, command.SysProcAttr = os.Stdin, os.Stdout, os.Stderr, diesWithParent()
+		return command
+	})
+	if err != nil {
 		return 0, err
 	}
 	// What kills the process group of `keelhaul lock` must spare the guard. As a parent in the same session
@@ -197,7 +203,7 @@ func guard(pipe io.ReadWriter, argv []string) (status int, err error) {
 			held = false
 		}
 	}
-	stopDescendants(parentsWith(command.Process.Pid, ended), func() bool { return closed(childless) }, deadline)
+	stopDescendants(pen, parentsWith(command.Process.Pid, ended), func() bool { return closed(childless) }, deadline)
 	return status, nil
 }
 
@@ -240,7 +246,7 @@ func reap(ended func(pid int, how syscall.WaitStatus)) <-chan struct{} {
 
 // stopDescendants asks them to stop, kills those that do not, by the deadline at the latest, and returns
 // when all are gone.
-func stopDescendants(parents func() map[int]int, childless func() bool, deadline time.Duration) {
+func stopDescendants(pen pen, parents func() map[int]int, childless func() bool, deadline time.Duration) {
 	const pause = 20 * time.Millisecond
 	family := descendants{}
 	family.signal(parents(), syscall.SIGTERM, syscall.SIGCONT)
@@ -248,6 +254,7 @@ func stopDescendants(parents func() map[int]int, childless func() bool, deadline
 		if sharedClock() < deadline {
 			family.signal(parents())
 		} else {
+			pen.kill()
 			family.signal(parents(), syscall.SIGKILL)
 		}
 		if childless() && len(family) == 0 {

@@ -308,7 +308,7 @@ func killsLate(t *testing.T, steps int, look time.Duration) error {
 	}
 	const margin = 3 * time.Second / 20
 	deadline, lastSeen := sharedClock()+time.Second, time.Duration(0)
-	stopDescendants(func() map[int]int {
+	stopDescendants("", func() map[int]int {
 		for time.Sleep(look); len(pids) > 0; pids = pids[1:] {
 			if ended, _ := syscall.Wait4(pids[0], nil, syscall.WNOHANG, nil); ended == 0 {
 				lastSeen = sharedClock()

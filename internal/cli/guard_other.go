@@ -38,3 +38,17 @@ func parents(...int) map[int]int {
 	}
 	return parentOf
 }
+
+// A pen takes Linux.
+type pen string
+
+func newPen() pen { return "" }
+
+func (pen) start(compose func() *exec.Cmd) (*exec.Cmd, error) {
+	command := compose()
+	return command, command.Start()
+}
+
+func (pen) kill() {}
+
+func (pen) remove() {}

@@ -36,7 +36,8 @@ what a command that fails leaves running. They are never left at work beyond the
 lock's time to live: if renewals fail, SIGTERM comes a tenth of it early, and
 SIGKILL just before the lock can run out. A --ttl under 3s can shorten the two seconds.
 A step that runs as another user, as through sudo, cannot be stopped unless this
-program runs as root: put sudo before "keelhaul lock", and not in the command.
+program runs as root, or in a control group that is delegated to its user, as by
+systemd's Delegate=yes. Otherwise put sudo before "keelhaul lock", not after it.
 One that has just left its process group can escape too; see docs/LIMITS.md.
 
 A whole machine can always be paused for longer than that, so the command also
