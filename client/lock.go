@@ -59,7 +59,7 @@ func (l *Lock) Token() uint64 { return l.token }
 func (l *Lock) Key() string { return l.key }
 
 // Fence is [Lock.Held] for a process that works for the holder, and has been told its key and token.
-// It holds while the group has that key at the head of its queue.
+// It holds while the group has that key at the head of its queue, unless a restore has brought it back after it had ended.
 func Fence(key string, token uint64) Condition {
 	held := Created(Key(key), Equal, max(token, 1))
 	held.also = &hold{first: Created(Prefix(key[:strings.LastIndexByte(key, '/')+1]), Greater, token-1)}

@@ -168,7 +168,7 @@ func (t *txn) released(keys [][]byte) [][]byte {
 func (c *Condition) compare() *pb.Compare {
 	return &pb.Compare{
 		Key: []byte(c.span.start), RangeEnd: []byte(c.span.end),
-		Target: c.target, Relation: pb.Relation(c.relation), Number: c.number, Value: c.value,
+		Target: c.target, Relation: pb.Relation(c.relation), Number: c.number, Value: c.value, Fence: c.also != nil,
 	}
 }
 

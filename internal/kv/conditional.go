@@ -141,7 +141,7 @@ func (o *operations) rangeInTxn(r *pb.RangeRequest) *pb.RangeResponse {
 }
 
 func (o *operations) holds(c *pb.Compare) bool {
-	if c.Epoch != 0 && c.Epoch != uint64(o.meta.epoch) {
+	if c.Epoch != 0 && c.Epoch != uint64(o.meta.epoch) || o.hasEnded(c) {
 		return false
 	}
 	if o.salvage != nil {

@@ -107,6 +107,16 @@ func (k *epochKeeper) findLastLoss() int64 {
 	return int64(all.LastLoss())
 }
 
+// hasHad reports whether an epoch is known to be this one, or one that came before it in this group.
+func (k *epochKeeper) hasHad(epoch uint64) bool {
+	found := epoch == uint64(k.meta.epoch)
+	k.each(0, func(_ []byte, record *pb.Epoch) bool {
+		found = found || epoch != 0 && (epoch == record.Epoch || epoch == record.PreviousEpoch)
+		return !found
+	})
+	return found
+}
+
 func (k *epochKeeper) list(r *pb.EpochsRequest) *pb.EpochsResponse {
 	response, after := &pb.EpochsResponse{IntactMillis: k.graces.intactMillis()}, r.After
 	if len(r.Lock) > 0 {

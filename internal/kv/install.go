@@ -6,6 +6,7 @@ import (
 	"math"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/format"
 	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
@@ -24,6 +25,9 @@ func (k *restoreKeeper) end(epoch *pb.Epoch, horizon uint64, whole bool) (replac
 	if replaced = epoch.Restore.Complete && !epoch.Restore.Drill; replaced {
 		if epoch.Restore.EndsHolds {
 			k.store.Run(k.deposeForgotten)
+		}
+		if backup := epoch.Restore.Backup; k.rules >= format.Rules9 && backup.GetIndex() <= uint64(k.meta.index) && k.epochs.hasHad(backup.GetEpoch()) {
+			k.store.Run(k.noteEnded)
 		}
 		k.store.Run(k.install)
 	}
@@ -115,6 +119,20 @@ func (k *restoreKeeper) deposeStaged(id int64) {
 	if row, found := k.store.Get(k.key(stagedLeases, nil, id)); found {
 		in := Reader{Rest: row}
 		k.store.Put(k.key(stagedLeases, nil, id), AppendNumbers(nil, in.Number(), in.Number(), 1))
+	}
+}
+
+// noteEnded is for a backup of this group's own past. A staged place that the group no longer has is then known to have ended.
+func (k *restoreKeeper) noteEnded() {
+	for stored := range k.keysOf(stagedAttachments.all(), func(key, row []byte) bool { return len(row) > 0 && isPlace(key, row) }) {
+		key, id := stored[1+8:], lastNumber(stored[:1+8])
+		record, _ := k.store.Get(k.key(stagedRecords, key))
+		token := k.keys.orCurrent(key, record).Created
+		if token != k.keys.current(key).Created || k.keys.noteOf(key, id).ended {
+			row, _ := k.store.Get(stored)
+			in := Reader{Rest: row}
+			k.store.Put(stored, note{state: in.Number(), ended: true}.encode())
+		}
 	}
 }
 

@@ -42,6 +42,8 @@ func (k *lockKeeper) doubt(r *pb.LeaderRequest, first *pb.KeyValue) int64 {
 	case gone && (stale || l.ttl == 0): // its note has gone with it
 		return shortestPause
 	case gone:
+	case n.ended:
+		return longestPause
 	case n.state == heldNote, n.state == readyNote && !stale, n.state == 0 && r.MayBePlain:
 		return 0
 	case n.isDecided():

@@ -112,7 +112,7 @@ func (k *lockKeeper) judge(c *claim) pb.Verdict {
 			return pb.Verdict_VERDICT_GONE
 		}
 		k.operations.putWithKnownLease(&pb.PutRequest{Key: place.Key, IgnoreValue: true, IgnoreLease: true, Anew: true})
-		place.Token, place.Moved, c.note.state = k.revision(), true, waitingNote
+		place.Token, place.Moved, c.note.state, c.note.ended = k.revision(), true, waitingNote, false
 	default:
 		if place.Loss, place.Again = c.loss, c.note.state == refusedNote; c.note.state != heardNote(c.loss) {
 			c.note.state = refusedNote

@@ -2,6 +2,7 @@ package kv
 
 import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/format"
 	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
@@ -13,6 +14,8 @@ type note struct {
 	// These name the last call that took the place: see pb.Take.
 	line uint64
 	call int64
+	// ended says that the place had ended before a restore brought it back.
+	ended bool
 }
 
 // The states of a place. Stored data also has 1 and -2, which do not say whether it has won.
@@ -33,13 +36,20 @@ func (n note) isDecided() bool { return n.state > 1 || n.state == waitingNote ||
 func (k *recordKeeper) noteOf(key []byte, lease int64) note {
 	row, _ := k.store.Get(k.key(attachments, key, lease))
 	in := Reader{Rest: row}
-	return note{in.Number(), uint64(in.Number()), in.Number()}
+	return note{in.Number(), uint64(in.Number()), in.Number(), in.More()}
+}
+
+func (n note) encode() []byte {
+	if n.ended {
+		return AppendNumbers(nil, n.state, int64(n.line), n.call, 1)
+	}
+	return AppendNumbers(nil, n.state, int64(n.line), n.call)
 }
 
 // saveNote does nothing to a key that is not on the lease.
 func (k *recordKeeper) saveNote(key []byte, lease int64, n note) {
 	if _, attached := k.store.Get(k.key(attachments, key, lease)); attached && !k.abandoned() {
-		k.store.Put(k.key(attachments, key, lease), AppendNumbers(nil, n.state, int64(n.line), n.call))
+		k.store.Put(k.key(attachments, key, lease), n.encode())
 	}
 }
 
@@ -72,6 +82,11 @@ func (k *recordKeeper) queuedAt(kv *pb.KeyValue) int64 {
 	row, _ := k.store.Get(attachment)
 	in := Reader{Rest: row}
 	return in.Number()
+}
+
+// hasEnded reports whether a fence names such a place.
+func (o *operations) hasEnded(c *pb.Compare) bool {
+	return c.Fence && o.rules >= format.Rules9 && c.Number <= o.epochs.lastLoss() && o.keys.noteOf(c.Key, o.keys.current(c.Key).Lease).ended
 }
 
 func (o *operations) leaseTTL(kv *pb.KeyValue) int64 {

@@ -345,6 +345,9 @@ func (c *recorder) restoreBackup() {
 	}
 	pages, summary := reader.backUp(func() {})
 	c.mingle(5)
+	fence := &pb.Compare{Key: text("lock/70"), Target: pb.CompareTarget_COMPARE_TARGET_CREATE, Number: c.parts.keys.current(text("lock/70")).Created, Fence: true}
+	defer c.write(0, &pb.TxnRequest{Compare: []*pb.Compare{fence}, Success: ops(put("fenced", ""))})
+	c.write(0, del("lock/70", ""))
 	onlyIfEmpty := begin(3, summary)
 	onlyIfEmpty.GetRestore().OnlyIfEmpty = true
 	c.write(0, grant(0x71, 900), leased("lock/71", 0x71), onlyIfEmpty)

@@ -29,6 +29,7 @@ type restoreKeeper struct {
 	*transaction
 	accounts  *accountKeeper
 	graces    *graceKeeper
+	epochs    *epochKeeper
 	history   *historyKeeper
 	endings   *endingKeeper
 	leases    *leaseKeeper

@@ -11,6 +11,7 @@ import (
 // operations are what clients ask of keys: the writes here, range.go and conditional.go. They own no table.
 type operations struct {
 	*transaction
+	epochs  *epochKeeper
 	history *historyKeeper
 	endings *endingKeeper
 	leases  *leaseKeeper

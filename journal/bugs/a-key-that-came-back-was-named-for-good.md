@@ -12,4 +12,4 @@
 
 **Cost.** If the lost writes had that key's win, its client leads unnamed until it resigns.
 
-**What is left.** A key that had won, and whose release was lost, is named. [It looks like the holder of a harmless blackout](../impossible/know-who-held-a-lock-in-lost-writes.md). `TestKnownBugAHolderWhoseReleaseWasLostIsNamed` shows it.
+**What is left.** A key that had won, and whose release old disks lost, is named. [A restore can know better](an-ended-hold-passed-its-fence-after-a-restore.md). [It looks like the holder of a harmless blackout](../impossible/know-who-held-a-lock-in-lost-writes.md). `TestKnownBugAHolderWhoseReleaseWasLostIsNamed` shows it.

@@ -1195,7 +1195,9 @@ type Compare struct {
 	Number   int64         `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
 	Value    []byte        `protobuf:"bytes,6,opt,name=value,proto3" json:"value,omitempty"`
 	// If set, the comparison holds in no other epoch.
-	Epoch         uint64 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// For a lock's fence, which compares a key's creation with a token. It fails if that hold had ended, and a restore has brought its key back.
+	Fence         bool `protobuf:"varint,8,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1277,6 +1279,13 @@ func (x *Compare) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *Compare) GetFence() bool {
+	if x != nil {
+		return x.Fence
+	}
+	return false
 }
 
 type Op struct {
@@ -1971,7 +1980,7 @@ const file_keelhaul_v1_keys_proto_rawDesc = "" +
 	"\x05terse\x18\x05 \x01(\bR\x05terse\"Z\n" +
 	"\vTxnResponse\x12\x1c\n" +
 	"\tsucceeded\x18\x02 \x01(\bR\tsucceeded\x12-\n" +
-	"\aresults\x18\x03 \x03(\v2\x13.keelhaul.v1.ResultR\aresults\"\xe3\x01\n" +
+	"\aresults\x18\x03 \x03(\v2\x13.keelhaul.v1.ResultR\aresults\"\xf9\x01\n" +
 	"\aCompare\x121\n" +
 	"\brelation\x18\x01 \x01(\x0e2\x15.keelhaul.v1.RelationR\brelation\x122\n" +
 	"\x06target\x18\x02 \x01(\x0e2\x1a.keelhaul.v1.CompareTargetR\x06target\x12\x10\n" +
@@ -1979,7 +1988,8 @@ const file_keelhaul_v1_keys_proto_rawDesc = "" +
 	"\trange_end\x18\x04 \x01(\fR\brangeEnd\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x03R\x06number\x12\x14\n" +
 	"\x05value\x18\x06 \x01(\fR\x05value\x12\x14\n" +
-	"\x05epoch\x18\a \x01(\x04R\x05epoch\"\x8a\x02\n" +
+	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05fence\x18\b \x01(\bR\x05fence\"\x8a\x02\n" +
 	"\x02Op\x121\n" +
 	"\x05range\x18\x01 \x01(\v2\x19.keelhaul.v1.RangeRequestH\x00R\x05range\x12+\n" +
 	"\x03put\x18\x02 \x01(\v2\x17.keelhaul.v1.PutRequestH\x00R\x03put\x12D\n" +

@@ -55,7 +55,7 @@ func WhileHeld(key []byte, token int64, then ...*v1.Op) *v1.Request {
 		txn, queue := request.GetTxn(), Front(name)
 		first := createdAt(queue.Key, token-1)
 		first.RangeEnd, first.Relation = queue.RangeEnd, v1.Relation_RELATION_GREATER
-		txn.Compare = append(txn.Compare, first)
+		txn.Compare[0].Fence, txn.Compare = true, append(txn.Compare, first)
 	}
 	return request
 }
