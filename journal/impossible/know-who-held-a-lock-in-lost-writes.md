@@ -33,5 +33,9 @@ Three cases are left by that rule:
 - For the same reason observers name it, [if it had won](../bugs/a-key-that-came-back-was-named-for-good.md). If they named no stale key, the leader of a harmless blackout would go unnamed until it resigned.
 - A holder's call after a lost refusal is the same as a waiter's after one that arrived, [unless a ping tells them apart](../bugs/a-holder-missed-its-refusal.md). To refuse every call would stop clientv3's Campaign for good, since it keeps both its key and its lease on an error.
 
+**A second attempt on the first row.** [The patch](../unfinished/remember-the-longest-ttl-of-a-lock.patch) has the state remember the longest TTL that has won each lock. That satisfies the expected failure, but only because its test forgets nothing: real old disks lose that row with the holder, if it was the first with such a TTL.
+The row would have to be in the landmark, which old data disks do not take back, and be there before the win is answered. That adds a wait for a second store to a lock, and still fails for a machine that goes back whole. It was not built.
+Either way a blackout cannot be told from old disks. So one past hold with a TTL of an hour would stop its lock for an hour after a power cut, where one TTL is promised and tested. That harm follows an ordinary fault, and the one that it prevents needs a majority of old disks and users who disagree on their TTL.
+
 The expected failures are `TestKnownBugALockDoesNotWaitOutTheLongerTTLOfAForgottenHolder`, `TestKnownBugAStockHolderWhoseLeaseOutlivesItsKeyIsNotTold`,
 `TestKnownBugAKeyThatCameBackBlocksItsLockWhileItsLeaseLasts`, `TestKnownBugAHolderWhoseReleaseWasLostIsNamed` and `TestKnownBugAHolderThatMissesItsRefusalLosesTheLockUnawares`.

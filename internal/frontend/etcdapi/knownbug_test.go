@@ -92,6 +92,25 @@ func TestKnownBugAMutexsDeleteThatAProxyDelaysEndsALaterHold(t *testing.T) {
 	})
 }
 
+// Patroni and Node's lock take one key if it is absent.
+func TestKnownBugALockOfOneKeyDoesNotWaitForAForgottenHolder(t *testing.T) {
+	play(t, func(s *scene) {
+		take := func() bool {
+			txn := recipe(s.briefLease(), false)
+			txn.Compare[0].Key, txn.Success[0].GetRequestPut().Key, txn.Failure = []byte("leader"), []byte("leader"), nil
+			return must(s.Txn(s.Context(), txn)).Succeeded
+		}
+		take()
+		must(s.DeleteRange(s.Context(), &pb.DeleteRangeRequest{Key: []byte("leader")})) // which stands for its loss
+		s.group.NewEpoch(true)
+		var wrong error
+		if began := time.Now(); take() && time.Since(began) < briefTTL {
+			wrong = errors.New("another has the lock before the first holder has had to renew")
+		}
+		knownbug.Shows(s, wrong)
+	})
+}
+
 func TestKnownBugALockDoesNotWaitOutTheLongerTTLOfAForgottenHolder(t *testing.T) {
 	play(t, func(s *scene) {
 		s.hold(1)
