@@ -29,7 +29,9 @@ func (k *restoreKeeper) end(epoch *pb.Epoch, horizon uint64, whole bool) (replac
 		if backup := epoch.Restore.Backup; k.rules >= format.Rules9 && backup.GetIndex() <= uint64(k.meta.index) && k.epochs.hasHad(backup.GetEpoch()) {
 			k.store.Run(k.noteEnded)
 		}
-		k.store.Run(k.install)
+		if k.store.Run(k.install); k.rules >= format.Rules9 {
+			k.store.Run(k.noteFirsts)
+		}
 	}
 	return replaced
 }
@@ -90,15 +92,7 @@ func (k *recordKeeper) orCurrent(key, row []byte) Record {
 // deposeForgotten marks the staged leases that hold a lock whose key is not staged. A stock client learns
 // that it has lost a lock only when a renewal fails. Such a lease keeps its whole TTL, for the sake of its other locks.
 func (k *restoreKeeper) deposeForgotten() {
-	first := map[string]int64{} // the lowest create revision in each queue
-	for stored := range k.keysOf(attachments.all(), isPlace) {
-		if k.endings.wentWithRange(stored[1+8:]) {
-			continue
-		}
-		name, _, _ := queueOf(stored)
-		created := k.keys.current(stored[1+8:]).Created
-		first[string(name)] = min(cmp.Or(first[string(name)], math.MaxInt64), cmp.Or(created, math.MaxInt64))
-	}
+	first := k.firstTokens()
 	for stored := range k.keysOf(attachments.all(), isPlace) {
 		name, id, _ := queueOf(stored)
 		if _, kept := k.store.Get(k.key(stagedAttachments, stored[1:])); kept {
@@ -112,6 +106,32 @@ func (k *restoreKeeper) deposeForgotten() {
 	// The holder that an earlier restore has deposed may not know yet.
 	for stored := range k.keysOf(leases.all(), func(_, row []byte) bool { l, _ := decodeLease(row); return l.deposed }) {
 		k.deposeStaged(lastNumber(stored))
+	}
+}
+
+// firstTokens returns the lowest create revision in each queue.
+func (k *restoreKeeper) firstTokens() map[string]int64 {
+	first := map[string]int64{}
+	for stored := range k.keysOf(attachments.all(), isPlace) {
+		if k.endings.wentWithRange(stored[1+8:]) {
+			continue
+		}
+		name, _, _ := queueOf(stored)
+		created := k.keys.current(stored[1+8:]).Created
+		first[string(name)] = min(cmp.Or(first[string(name)], math.MaxInt64), cmp.Or(created, math.MaxInt64))
+	}
+	return first
+}
+
+// noteFirsts is for after the installation. A win changes no key, so a mirror still has the note with which its key joined.
+func (k *restoreKeeper) noteFirsts() {
+	first := k.firstTokens()
+	for stored := range k.keysOf(attachments.all(), isPlace) {
+		name, id, _ := queueOf(stored)
+		key := stored[1+8:]
+		if n := k.keys.noteOf(key, id); (n.state == waitingNote || n.state == readyNote) && k.keys.current(key).Created == first[string(name)] {
+			k.keys.saveNote(key, id, note{state: restoredNote, ended: n.ended})
+		}
 	}
 }
 

@@ -44,7 +44,7 @@ func (k *lockKeeper) doubt(r *pb.LeaderRequest, first *pb.KeyValue) int64 {
 	case gone:
 	case n.ended:
 		return longestPause
-	case n.state == heldNote, n.state == readyNote && !stale, n.state == 0 && r.MayBePlain:
+	case n.state == heldNote, n.state == restoredNote, n.state == readyNote && !stale, n.state == 0 && r.MayBePlain:
 		return 0
 	case n.isDecided():
 		return longestPause

@@ -25,12 +25,14 @@ const (
 	heldNote               = -4
 	// refusedNote is for a refusal that its client may not have heard.
 	refusedNote = -5
+	// restoredNote is for a place that was first in a backup, and may have won.
+	restoredNote = -6
 )
 
 // heardNote says that a key's client has heard that it was refused since a loss. No note from before that loss is as high.
 func heardNote(loss int64) int64 { return loss + 1 }
 
-// isDecided reports whether a note says if its place has won.
+// isDecided reports whether a note says if its place is to be named.
 func (n note) isDecided() bool { return n.state > 1 || n.state == waitingNote || n.state <= readyNote }
 
 func (k *recordKeeper) noteOf(key []byte, lease int64) note {

@@ -338,7 +338,7 @@ func (c *recorder) rations() {
 }
 
 func (c *recorder) restoreBackup() {
-	c.write(0, grant(0x70, 600), &pb.PutRequest{Key: text("lock/70"), Lease: 0x70, QueuedAt: 1})
+	c.write(0, grant(0x70, 600), &pb.PutRequest{Key: text("lock/70"), Lease: 0x70, QueuedAt: readyNote})
 	reader := c.reload(func() bool { return false })
 	for ; reader.tx.meta.sweeping || reader.Index() != c.Index(); reader = c.reload(func() bool { return false }) {
 		c.wait(1)

@@ -20,7 +20,7 @@ const (
 	Rules8 Rules = 8
 	// Rules9 differ from those in these ways:
 	//   - Locks are decided by requests of their own. An epoch writes down its last loss, and a loss drops the tickets of locks.
-	//   - A restore notes which of the places that it brings back had ended, and their fences fail.
+	//   - A restore notes which of the places that it brings back had ended, and their fences fail. It notes the first of each queue too.
 	Rules9 Rules = 9
 
 	// Current are the rules of the entries that this program makes.
@@ -31,7 +31,7 @@ const (
 func (r Rules) Known() bool { return r == Unsliced || Rules7 <= r && r <= Current }
 
 // Fingerprint is a hash of what the current rules make of a recorded log: see recorded_test.go in package kv, which checks it.
-const Fingerprint = "10c4b4d0"
+const Fingerprint = "853733b4"
 
 // Link returns the name by which replicas open a link on a lane. Builds that would apply an entry differently never agree on it.
 func Link(lane string) string { return fmt.Sprintf("keelhaul/%d-%s/%s", Wire, Fingerprint, lane) }
