@@ -249,7 +249,7 @@ func damaged(number func() int) *Controller {
 		}
 		return math.Float64frombits(uint64(number()))
 	}
-	g := gauge{span(), span(), span(), span(), span(), 0, span(), span(), span(), share() * maxCalls, share() * maxCalls, ages{}, number(), number(), number()%2 == 0}
+	g := gauge{span(), span(), span(), span(), span(), 0, span(), span(), span(), share() * maxCalls, share() * maxCalls, ages{}, number(), number(), number()%2 == 0, false}
 	g.ages[uint(number())%uint(len(g.ages))] = uint32(number())
 	c := &Controller{g, number(), share() / 2, number(), 0}
 	c.steady, c.stale = c.stood, c.refused

@@ -27,7 +27,7 @@ type gauge struct {
 	// These are of the present period. lone is set if one of its batches had few calls ahead.
 	ages              ages
 	batches, answered int
-	lone              bool
+	lone, idle        bool
 }
 
 // Observe is told of each batch that is answered or times out, and of how many calls were waiting when it left.
@@ -52,9 +52,12 @@ func (g *gauge) Queue() time.Duration { return g.lag + g.queued }
 
 func (g *gauge) silent() bool { return g.silence > 4*Period }
 
-// noteStall takes a late review for a stall, and a second period with no answer.
+// NoteIdle says that the group serves, and no call is waiting as the period ends.
+func (g *gauge) NoteIdle() { g.idle = true }
+
+// noteStall takes a late review for a stall, and a second period in which calls have had no answer.
 func (g *gauge) noteStall(elapsed time.Duration) {
-	if g.steady = bound(g.steady, aftermath) + elapsed; elapsed >= 3*Period || g.answered <= 0 && g.silence > 0 {
+	if g.steady = bound(g.steady, aftermath) + elapsed; elapsed >= 3*Period || g.answered <= 0 && g.silence > 0 && !g.idle {
 		g.steady = 0
 	}
 }
@@ -79,7 +82,7 @@ func (g *gauge) measure(elapsed, queued time.Duration, overloaded bool) {
 	if g.empty = bound(g.empty, maxWait) + elapsed; g.Queue() > nextToNone || g.answered <= 0 {
 		g.empty = 0
 	}
-	g.ages, g.batches, g.answered, g.lone = ages{}, 0, 0, false
+	g.ages, g.batches, g.answered, g.lone, g.idle = ages{}, 0, 0, false, false
 }
 
 func (g *gauge) measureHidden(overloaded bool) {
