@@ -25,12 +25,13 @@ func (s *server) runStateMachine(ctx context.Context) {
 	var reading pace.Reading
 	in, post := s.inbox(replica.StateMachine), s.watchdog.applying(s.Post)
 	handle := s.stopwatch.timing(func(mail []any) { s.replica.Handle(replica.StateMachine, mail, post) })
-	machine := pace.Machine{Handle: s.precedence.resting(s.bypassed, handle), Uptime: uptime, Abandoned: s.batcher.Abandoned}
+	machine := pace.Machine{Handle: s.precedence.resting(s.bypassed, handle), Uptime: uptime, Abandoned: s.batcher.Abandoned, Urgent: s.batcher.Urgent}
 	for in.wait(ctx) {
 		s.precedence.setApplying(true)
 		if reading.Handle(in.mail, machine) {
 			in.box.wake()
 		}
+		s.batcher.NoteReadsWait(reading.Waited(uptime()))
 		s.precedence.setApplying(!in.box.empty())
 		s.metrics.state.note(s.replica.Figures())
 	}

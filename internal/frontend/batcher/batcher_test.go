@@ -2,6 +2,8 @@ package batcher
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -142,5 +144,20 @@ func TestClosedBatcherRefusesAtOnce(t *testing.T) {
 	var got error
 	if f.Submit(backend.Request{}, func(_ backend.Reply, err error) { got = err }); !errors.Is(got, backend.ErrStopping) {
 		t.Error(got)
+	}
+}
+
+func TestReadsThatCountAsRenewalsLeaveFirstAndByThemselves(t *testing.T) {
+	f, h := newBatcher()
+	for i := range 400 {
+		f.Submit(backend.Request{Wrapped: make([]byte, 1000), ReadOnly: true, Renewal: i%2 == 1}, nil)
+	}
+	batches, more := h.cut(f, time.Now())
+	var got []string
+	for _, batch := range batches {
+		got = append(got, fmt.Sprint(batch.Len(), f.OnlyRenewals(batch.ticket)))
+	}
+	if more || !slices.Equal(got, []string{"128 true", "72 true", "128 false", "72 false"}) {
+		t.Error(got, more)
 	}
 }

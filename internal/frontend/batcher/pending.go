@@ -55,11 +55,13 @@ func (b *Batcher) Cut(out Outlet, now time.Time) (more bool) {
 			maxSize = min(b.written/8, largeBatchBytes)
 		}
 		for n := 0; n < batchRequests && !q.empty() && taken && (kind != largeWrites || out.TakesLarge() && b.pendingBytes() < maxPendingBytes); n += maxCalls {
-			room := maxCalls
+			room, urgent := maxCalls, len(q.renewals) > 0 || readOnly && q.calls[0].renewal
 			if !readOnly {
 				room = b.room()
+			} else if urgent { // Their batch must have no costly read, so that it can overtake those.
+				room = 0
 			}
-			if room <= 0 && len(q.renewals) == 0 {
+			if room <= 0 && !urgent {
 				break
 			}
 			calls, size, count := q.take(maxCalls, maxSize, room, now)
@@ -85,6 +87,14 @@ func (b *Batcher) Awaits(ticket Ticket) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.pending[ticket] != nil
+}
+
+// OnlyRenewals reports whether such a batch has nothing but renewals, or reads that count as such.
+func (b *Batcher) OnlyRenewals(ticket Ticket) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	batch := b.pending[ticket]
+	return batch != nil && batch.others == 0
 }
 
 // Pending returns the number of such batches.

@@ -57,8 +57,8 @@ type Backend struct {
 	seal   atomic.Pointer[encodedSeal]
 	listed atomic.Pointer[listing]
 	outage backend.Outage[consensus.View]
-	// queued is [batcher.Condition.Queued].
-	queued atomic.Int64
+	// queued is [batcher.Condition.Queued], and readsWait is one of its parts.
+	queued, readsWait atomic.Int64
 
 	// The batcher calls in with its own mutex held, so nobody may call the batcher with this one held.
 	mu sync.Mutex
@@ -119,7 +119,8 @@ func (b *Backend) Submit(request backend.Request, done func(backend.Reply, error
 	if b.config.Succession > 0 {
 		done = refuseIfUnfilled(request.Wrapped, done)
 	}
-	if request.Renewal || b.host.Admits(request.Wrapped) || b.Refusal() != nil {
+	isCheck := request.ReadOnly && request.Client != nil && request.Client.Name != "" // of a lock's key, which may be cold
+	if request.Renewal && !isCheck || b.host.Admits(request.Wrapped) || b.Refusal() != nil {
 		b.Batcher.Submit(request, done)
 	} else {
 		b.park(request, done)
@@ -169,6 +170,12 @@ func (b *Backend) Abandoned(ticket protocol.Nonce) bool {
 	b.mu.Unlock()
 	return !isGuest && !b.awaits(ticket)
 }
+
+// Urgent is [pace.Machine.Urgent].
+func (b *Backend) Urgent(ticket protocol.Nonce) bool { return b.OnlyRenewals(batcher.Ticket(ticket)) }
+
+// NoteReadsWait is told [pace.Reading.Waited] after each of the state machine's turns.
+func (b *Backend) NoteReadsWait(wait time.Duration) { b.readsWait.Store(int64(wait)) }
 
 // Answer delivers a result that a majority has sealed: the replies to a batch or, if the ticket is
 // zero, an entry's changes for the watchers. Only one goroutine may call Answer.
@@ -232,7 +239,7 @@ func (b *Backend) Expire(now time.Time) {
 	}
 	arriving := slices.Collect(maps.Keys(b.arriving))
 	b.mu.Unlock()
-	b.queued.Store(int64(unapplied + onLinks))
+	b.queued.Store(int64(max(unapplied, time.Duration(b.readsWait.Load())) + onLinks))
 	b.Batcher.Expire(now)
 	for _, ticket := range append(late, slices.DeleteFunc(arriving, b.awaits)...) {
 		b.complete(ticket, nil, nil, batcher.ErrUnanswered)

@@ -95,7 +95,9 @@ func InspectRevocations(wrapped []byte) (_ backend.Request, is bool) {
 type skim struct {
 	ops, parts               int
 	writes, renews, restores bool
-	code                     pb.Error
+	// branches is set if a transaction has any operation.
+	branches bool
+	code     pb.Error
 }
 
 func (s *skim) request(message []byte) {
@@ -115,6 +117,7 @@ func (s *skim) request(message []byte) {
 			s.writes, s.restores = true, true
 		case requestTxn:
 			s.txn(value, 1)
+			s.renews = s.parts > 0 && s.parts <= kvapi.MostChecked && !s.branches
 		default:
 			s.writes = true
 			if number >= requestExpiryVotes {
@@ -137,6 +140,7 @@ func (s *skim) txn(message []byte, depth int) {
 		if number != txnSuccess && number != txnFailure {
 			return
 		}
+		s.branches = true
 		s.fields(op, false, func(number protowire.Number, value []byte) {
 			if number == opTxn {
 				s.txn(value, depth+1)

@@ -15,6 +15,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/config/rights"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/queue"
 	"github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
@@ -116,5 +117,19 @@ func FuzzInspect(f *testing.F) {
 		if got.ReadOnly && !kvapi.ReadOnly(request) && kvapi.Validate(request) == nil {
 			t.Fatalf("took %v for a read", request)
 		}
+		if got.Renewal != kvapi.Renews(request) {
+			t.Fatalf("%v goes first: %v", request, got.Renewal)
+		}
 	})
+}
+
+func TestTheCheckOfALockGoesFirstAsARenewalDoes(t *testing.T) {
+	key, read := []byte("door/1a-0123456789abcdef"), &pb.Op{Op: &pb.Op_Range{Range: &pb.RangeRequest{Key: []byte("a")}}}
+	long := queue.WhileHeld(key, 7)
+	long.GetTxn().Compare = slices.Repeat(long.GetTxn().Compare, 3)
+	for request, first := range map[*pb.Request]bool{queue.WhileHeld(key, 7): true, queue.Fenced(key, 7): true, queue.WhileHeld(key, 7, read): false, long: false} {
+		if got, _ := Inspect(pb.WrapRequest(request)); got.Renewal != first || kvapi.Renews(request) != first || !got.ReadOnly {
+			t.Errorf("%v goes first: %v", request, got.Renewal)
+		}
+	}
 }

@@ -22,11 +22,16 @@ var maxPutOff = 4 * protocol.DefaultLimits.Window
 // have a chunk of a megabyte checked, so only the clock can tell what a batch costs.
 // A read is good at any later point of the log, so it is safe to put one off.
 type Reading struct {
-	putOff []any
+	putOff []waitingRead
 	// rest counts down the ticks until reads may run again.
 	rest uint8
 	// longReads counts the reads that were put off and then took over longTurn.
 	longReads uint8
+}
+
+type waitingRead struct {
+	read  protocol.Read
+	since time.Duration
 }
 
 // Machine is the state machine, as [Reading] drives it.
@@ -36,6 +41,16 @@ type Machine struct {
 	Uptime func() time.Duration
 	// Abandoned, if set, reports whether a batch has been given up, so that it need not run.
 	Abandoned func(ticket protocol.Nonce) bool
+	// Urgent, if set, reports whether renewals depend on a batch. Such batches have a turn of their own, and overtake the rest.
+	Urgent func(ticket protocol.Nonce) bool
+}
+
+// Waited is for how long the first of the reads that are put off has been.
+func (r *Reading) Waited(uptime time.Duration) time.Duration {
+	if len(r.putOff) == 0 {
+		return 0
+	}
+	return max(uptime-r.putOff[0].since, 0)
 }
 
 // Handle gives the machine its mail, and then the reads that were put off, but no
@@ -44,36 +59,39 @@ type Machine struct {
 // Reads run in the order in which they came. Otherwise a client that repeats a long
 // read would take every turn, since its next one arrives during the rest after its last.
 func (r *Reading) Handle(mail []any, machine Machine) (more bool) {
-	var spent time.Duration
+	var spent, spentUrgently time.Duration
 	turn := readingTurn
 	// settle runs a read or drops it, unless it has to wait.
-	settle := func(item any) bool {
-		if read, _ := item.(protocol.Read); machine.Abandoned != nil && machine.Abandoned(read.Ticket) {
+	settle := func(read protocol.Read, first bool) bool {
+		used := &spent
+		if machine.Abandoned != nil && machine.Abandoned(read.Ticket) {
 			return true
+		} else if machine.Urgent != nil && machine.Urgent(read.Ticket) {
+			used, first = &spentUrgently, true
 		}
-		if spent >= turn || r.rest > 0 {
+		if !first || *used >= turn || r.rest > 0 {
 			return false
 		}
 		began := machine.Uptime()
-		machine.Handle([]any{item})
-		spent += machine.Uptime() - began
+		machine.Handle([]any{read})
+		*used += machine.Uptime() - began
 		return true
 	}
 	for item := range slices.Chunk(mail, 1) {
-		if _, read := item[0].(protocol.Read); !read {
+		if read, is := item[0].(protocol.Read); !is {
 			if _, tick := item[0].(replica.Tick); tick {
 				r.rest = max(min(r.rest, restTicks), 1) - 1
 			}
 			machine.Handle(item)
-		} else if len(r.putOff) > 0 || !settle(item[0]) {
-			r.putOff = append(r.putOff, item[0])
+		} else if !settle(read, len(r.putOff) == 0) {
+			r.putOff = append(r.putOff, waitingRead{read, machine.Uptime()})
 		}
 	}
 	waiting := r.putOff[max(len(r.putOff)-maxPutOff, 0):]
 	r.putOff = nil
 	for _, item := range waiting {
 		before := spent
-		if !settle(item) {
+		if !settle(item.read, true) {
 			r.putOff = append(r.putOff, item)
 		} else if spent-before > longTurn && turn == readingTurn {
 			// Those behind would time out if each long read had its turn and its rest. Until
@@ -84,7 +102,7 @@ func (r *Reading) Handle(mail []any, machine Machine) (more bool) {
 			}
 		}
 	}
-	if spent > longTurn {
+	if spent+spentUrgently > longTurn {
 		r.rest = restTicks
 	}
 	return len(r.putOff) > 0 && r.rest == 0

@@ -143,3 +143,47 @@ func TestSmallReadBehindSeveralLongOnesWaitsForOnlyOneMore(t *testing.T) {
 		}
 	})
 }
+
+func TestUrgentReadsOvertakeOthersButDoNotStarveThem(t *testing.T) {
+	const firstUrgent = 100
+	for cost, want := range map[time.Duration][]protocol.Nonce{0: {1, 100, 101, 2, 3}, readingTurn: {1, 100, 2, 101, 3}} {
+		synctest.Test(t, func(t *testing.T) {
+			var r Reading
+			var got []protocol.Nonce
+			machine := timed(func(mail []any) {
+				ticket := mail[0].(protocol.Read).Ticket
+				if got = append(got, ticket); ticket < firstUrgent {
+					time.Sleep(400 * time.Millisecond)
+				} else {
+					time.Sleep(cost)
+				}
+			})
+			machine.Urgent = func(ticket protocol.Nonce) bool { return ticket >= firstUrgent }
+			var mail []any
+			for _, ticket := range []protocol.Nonce{1, 2, 100, 101, 3} {
+				mail = append(mail, protocol.Read{Ticket: ticket})
+			}
+			for r.Handle(mail, machine) {
+				mail = nil
+			}
+			if !slices.Equal(got, want) {
+				t.Errorf("at %v each, the order is %v", cost, got)
+			}
+		})
+	}
+}
+
+func TestTheWaitOfReadsThatArePutOffIsKnown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var r Reading
+		var waits []time.Duration
+		machine := timed(func([]any) { time.Sleep(400 * time.Millisecond) })
+		for mail, more := slices.Repeat([]any{protocol.Read{}}, 4), true; more; mail = nil {
+			more = r.Handle(mail, machine)
+			waits = append(waits, r.Waited(machine.Uptime()))
+		}
+		if !slices.Equal(waits, []time.Duration{0, 400 * time.Millisecond, 800 * time.Millisecond, 0}) {
+			t.Error(waits)
+		}
+	})
+}
