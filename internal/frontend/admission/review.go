@@ -55,7 +55,7 @@ func (c *Controller) reviewPressure(elapsed time.Duration, refused, answered int
 	case c.Overloaded():
 		up = heavy / rise.Seconds()
 	case c.steady >= aftermath && answered > 0 && refused > max(answered/2, leastRoom): // The queue is the load's own, and every retry would add to it.
-		c.pressure, up = final, 0
+		c.pressure, c.room, up = final, c.fitting(max(c.wait-c.queued, 0)+prompt), 0
 	case c.stale > refused*7/8 && refused > answered: // A long stall has filled the sockets.
 		up *= 4
 	case refused > answered && answered > 0:
@@ -65,10 +65,14 @@ func (c *Controller) reviewPressure(elapsed time.Duration, refused, answered int
 	c.pressure = min(max(share, c.pressure-heavy/fall.Seconds()*elapsed.Seconds()), c.pressure+up*elapsed.Seconds(), heavy)
 }
 
+// fitting is how many calls would each wait for so long, by Little's law.
+func (c *Controller) fitting(wait time.Duration) int {
+	return max(int(c.rate*wait.Seconds()), leastRoom)
+}
+
 func (c *Controller) nextRoom(room int, refused bool) int {
 	target, delay := c.target(), c.wait-c.queued
-	// By Little's law, so many calls would wait for the target, besides some delay.
-	fitting := func(delay time.Duration) int { return max(int(c.rate*(delay+target).Seconds()), leastRoom) }
+	fitting := func(delay time.Duration) int { return c.fitting(delay + target) }
 	part := func(calls int, share float64) int { return int(float64(calls) * share) }
 	switch off := fitting(delay-c.lag) - room; {
 	case c.stood < interval && (room == 0 || c.pressure == 0):

@@ -231,3 +231,18 @@ func TestOnlyThoseWhoHoldLessThanTheirSharePassAFullQueue(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIdleReplicaTakesASuddenOverloadForOne(t *testing.T) {
+	for _, idle := range []bool{true, false} {
+		var q counter
+		for range 30 {
+			if idle {
+				q.NoteIdle()
+			}
+			q.Review(Period, 0)
+		}
+		if q.offer(30, 600*time.Millisecond); q.Overloaded() != idle {
+			t.Errorf("idle is %v, and the pressure %v", idle, q.pressure)
+		}
+	}
+}
