@@ -26,7 +26,7 @@ func (a *Authority) reserves() (path string, lines []byte, err error) {
 	return path, lines, err
 }
 
-// numberReserve records a new reserve, and returns its succession. One at the address of an earlier one takes that one's place.
+// numberReserve records a new reserve, and returns its succession. One at the address of the latest takes that one's place.
 func (a *Authority) numberReserve(address string) (uint8, error) {
 	unlock, err := a.Lock()
 	if err != nil {
@@ -37,17 +37,22 @@ func (a *Authority) numberReserve(address string) (uint8, error) {
 	if err != nil {
 		return 0, err
 	}
-	highest := a.Group.Succession
+	highest, again := a.Group.Succession, uint8(0)
+	if len(lines) == 0 && !SignsMirrors(a.self.certificate) && highest < math.MaxUint8 {
+		highest++ // An earlier program may have made a reserve, and kept no record.
+	}
 	for line := range strings.Lines(string(lines)) {
 		var succession uint8
 		var at string
 		if _, err := fmt.Sscan(line, &succession, &at); err != nil {
 			return 0, fmt.Errorf("%s: %q is not a reserve's succession and address", path, line)
 		}
-		if at == address && succession > a.Group.Succession {
-			return succession, nil
+		if highest = max(highest, succession); at == address {
+			again = max(again, succession)
 		}
-		highest = max(highest, succession)
+	}
+	if again == highest && again > a.Group.Succession {
+		return again, nil
 	}
 	if highest == math.MaxUint8 {
 		return 0, fmt.Errorf("a group can have only %d reserves, one after another", math.MaxUint8)
