@@ -155,7 +155,8 @@ func (p place) covers(at time.Time) bool {
 	if p.cut == nil || p.cut.Time.Equal(at) || p.damage != nil || p.cut.last.AheadMillis != 0 {
 		return p.cut != nil && p.cut.Time.Equal(at)
 	}
-	if p.next != nil && (p.cut.last.RanMillis == 0 || p.idleUntil(at)) {
+	// An earlier program did not store the last idle cut. Within one file, at least it was not restarted.
+	if p.next != nil && (p.cut.last.RanMillis == 0 && p.next.path == p.cut.last.path || p.idleUntil(at)) {
 		return at.Sub(p.cut.Asked) <= idleSlack
 	}
 	return at.Sub(p.cut.Asked) <= slack
