@@ -41,12 +41,15 @@ func (r *run) requireRoom(summary *pb.Summary, allowed consent) error {
 			targets[fellow] = true
 		}
 	}
-	state, kept := response.GetStatus(), uint64(0)
+	state, need := response.GetStatus(), need{each: roomFor(summary)}
 	if state.GetKeys()+state.GetLeases() > 0 {
-		kept = 3 * uint64(state.DataBytes+state.HistoryBytes)
+		need.kept = 3 * uint64(state.DataBytes+state.HistoryBytes)
+		if summary.Group == r.Group() {
+			need.planned = uint64(max(state.DataBytes, summary.DataBytes))*11/4 + 512<<20
+		}
 	}
 	reports := r.surveyRoom(slices.Collect(maps.Keys(targets)), id, len(members))
-	switch enough, short := judgeRoom(members, reports, roomFor(summary), kept); {
+	switch enough, short := judgeRoom(members, reports, need); {
 	case short != nil && !enough && state.GetReserve() && !allowed.drill: // It has nothing to lose, and the need is an estimate.
 		r.warn("The takeover may fail for want of room:\n%v", short)
 	case short != nil && !enough:
@@ -59,21 +62,31 @@ func (r *run) requireRoom(summary *pb.Summary, allowed consent) error {
 	return r.ctx.Err()
 }
 
+// A need is that of one replica.
+type need struct {
+	// A replica uses its own files again, as after a drill, but for so many bytes as are kept for its present state.
+	each, kept uint64
+	// planned, unless it is zero, is a size of disk that will do in any case: the manual's, less what a file system takes.
+	// That is for a group's own backup, whose unchanged keys are not staged.
+	planned uint64
+}
+
 // judgeRoom reports whether a majority of the voters has room, and names the members that lack it.
-// A replica uses its own files again, as after a drill, but for so many bytes that are kept for its present state.
-func judgeRoom(members []*pb.Member, reports map[string]room.Report, each, kept uint64) (enough bool, short error) {
-	sharers, reusable := map[string]uint64{}, map[string]uint64{}
+func judgeRoom(members []*pb.Member, reports map[string]room.Report, n need) (enough bool, short error) {
+	sharers, own, reusable := map[string]uint64{}, map[string]uint64{}, map[string]uint64{}
 	for _, report := range reports {
 		sharers[report.Disk]++
-		reusable[report.Disk] += max(report.OwnBytes, kept) - kept
+		reusable[report.Disk] += max(report.OwnBytes, n.kept) - n.kept
+		own[report.Disk] += report.OwnBytes
 	}
 	voters, roomy := 0, 0
 	for _, member := range members {
 		report, known := reports[member.Name]
-		usable, needed := report.FreeBytes+reusable[report.Disk], each*sharers[report.Disk]
-		if known && usable < needed {
+		usable, needed := report.FreeBytes+reusable[report.Disk], n.each*sharers[report.Disk]
+		asPlanned := n.planned > 0 && report.FreeBytes+own[report.Disk] >= n.planned*sharers[report.Disk]
+		if known && usable < needed && !asPlanned {
 			whose := "it needs"
-			if needed > each {
+			if needed > n.each {
 				whose = fmt.Sprintf("the %d replicas on that disk need", sharers[report.Disk])
 			}
 			short = errors.Join(short, fmt.Errorf("  %s has room for %s, and %s %s", member.Name, size(int64(usable)), whose, size(int64(needed))))

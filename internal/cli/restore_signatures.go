@@ -14,13 +14,21 @@ import (
 
 const signedUsage = "demand that a mirror's files are signed by a client of --cacert's authority (default: if this release made that authority)"
 
+// A use is what a command does with a cut. A check says whose the cut is, and a change compares that with the group's id.
+type use int
+
+const (
+	toRead use = iota
+	toCheck
+	toChange
+)
+
 // readerOf returns what opens a cut. A forger would leave the signatures out, so whether they are demanded cannot depend on them.
-// connects says that the command is about to change a group.
-func (s *source) readerOf(r *run, cut *mirror.Moment, connects bool) (*mirror.Reader, error) {
+func (s *source) readerOf(r *run, cut *mirror.Moment, purpose use) (*mirror.Reader, error) {
 	reader, demanded := &mirror.Reader{Identities: s.identities}, s.signed
 	if !r.command.Flags().Changed("signed") {
 		var err error
-		if demanded, err = r.expectsSignatures(cut.Group(), connects); err != nil {
+		if demanded, err = r.expectsSignatures(cut.Group(), purpose); err != nil {
 			return nil, err
 		}
 	}
@@ -33,7 +41,7 @@ func (s *source) readerOf(r *run, cut *mirror.Moment, connects bool) (*mirror.Re
 }
 
 // expectsSignatures excuses only a mirror that says it is of a stranger, which only an empty group takes unasked.
-func (r *run) expectsSignatures(mirrored uint64, connects bool) (bool, error) {
+func (r *run) expectsSignatures(mirrored uint64, purpose use) (bool, error) {
 	if r.cacert == "" {
 		return false, nil
 	}
@@ -46,8 +54,8 @@ func (r *run) expectsSignatures(mirrored uint64, connects bool) (bool, error) {
 	founded := func(group uint64) bool {
 		return slices.ContainsFunc(authorities, func(c *x509.Certificate) bool { return config.WasMadeFor(c, group) })
 	}
-	if len(authorities) == 0 || founded(mirrored) || !connects {
-		return founded(mirrored), nil
+	if len(authorities) == 0 || founded(mirrored) || purpose != toChange {
+		return founded(mirrored) || len(authorities) > 0 && purpose == toRead, nil
 	}
 	// A group that has kept another's authority expects that one's copies, and its own.
 	seen := slices.DeleteFunc(r.sightEndpoints(), func(s sighting) bool { return s.MembersResponse == nil })

@@ -35,8 +35,13 @@ func TestARestoreNeedsRoomOnAMajorityAndCountsADiskOnce(t *testing.T) {
 		{map[string]room.Report{"r1": {Disk: "a", FreeBytes: 4, OwnBytes: 11}, "r2": {Disk: "b", OwnBytes: 15}, "r3": {Disk: "c", OwnBytes: 14}}, true, true},
 		{nil, false, false},
 	} {
-		if enough, short := judgeRoom(members, c.reports, 10, 5); enough != c.enough || (short != nil) != c.short {
+		if enough, short := judgeRoom(members, c.reports, need{each: 10, kept: 5}); enough != c.enough || (short != nil) != c.short {
 			t.Error(c.reports, enough, short)
+		}
+	}
+	for planned, want := range map[uint64]bool{0: false, 12: true, 13: false} {
+		if enough, _ := judgeRoom(members[:1], map[string]room.Report{"r1": {FreeBytes: 8, OwnBytes: 4}}, need{10, 5, planned}); enough != want {
+			t.Error(planned, enough)
 		}
 	}
 }

@@ -101,7 +101,11 @@ func (s *source) verify(r *run, again bool) (*backup.Verified, error) {
 		if err != nil {
 			return nil, err
 		}
-		reader, err := s.readerOf(r, moment, again)
+		purpose := toCheck
+		if again {
+			purpose = toChange
+		}
+		reader, err := s.readerOf(r, moment, purpose)
 		if err != nil {
 			return nil, err
 		}
@@ -174,7 +178,7 @@ func (s *source) printTrail(r *run, request *pb.AuditRequest) error {
 	if err != nil {
 		return err
 	}
-	reader, err := s.readerOf(r, moment, false)
+	reader, err := s.readerOf(r, moment, toRead)
 	if err != nil {
 		return err
 	}

@@ -167,7 +167,7 @@ func (v *reversion) read() (then *backup.Verified, err error) {
 }
 
 func (v *reversion) readCut(cut *mirror.Moment) (map[string]client.Entry, *backup.Verified, error) {
-	reader, err := v.from.readerOf(v.run, cut, true)
+	reader, err := v.from.readerOf(v.run, cut, toChange)
 	if err != nil {
 		return nil, nil, err
 	}

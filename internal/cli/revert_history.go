@@ -88,7 +88,7 @@ func (v *reversion) traceMirror(t *touches, cut *mirror.Moment) error {
 	for key, entry := range keys {
 		leases[key] = int64(entry.Lease)
 	}
-	reader, err := v.from.readerOf(v.run, cut, true)
+	reader, err := v.from.readerOf(v.run, cut, toChange)
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,8 @@ The signer must be of the group's own authority, and may read every key.
 A forger would leave the signatures out, and say that the files are old. So the files cannot decide whether signatures are demanded. The authority does: one that this program makes has a mark in its certificate.
 Under an earlier authority, mirrors open as they did, and `--signed` demands signatures. An unsigned mirror that names another group goes only where any stranger's copy goes unasked, into an empty group, and not into one that has kept another's authority.
 
+A second tester had `audit --from` print such a stranger's trail, with no word of it. That command has no such excuse now.
+
 We first meant to demand signatures always under TLS. Then a mirror of the last release would have been refused in the middle of a disaster.
 
 **Test.** `TestOnlyAMirrorWithTheRightKeyAddsACut`, `TestASignatureCoversEveryByteOfAFrame`, `TestAMirrorThatBeginsToSignTakesABase`, `TestARestoreRefusesAMirrorThatIsNotSigned`.

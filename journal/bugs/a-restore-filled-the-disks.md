@@ -22,7 +22,9 @@ A minority that is short only gets a warning. Otherwise one full disk would bar 
 The first version counted only free bytes. A second tester then had a takeover refused because its own drill had left 87 MiB of log and checkpoints, which the replica would have used again.
 So a replica's own files count, beyond three times its present state. A takeover is only warned, since a waiting reserve has nothing to lose, and `--ignore-room` overrules the estimate.
 
+It also refused a group's own backup of 1.1 GiB on a disk of the manual's size, where it takes next to nothing. Such a disk now passes for the group's own backup. If nearly every key of several GB has changed since, that may not be enough.
+
 **Test.** `TestARestoreThatWouldFillTheDisksIsRefused`, `TestARestoreNeedsRoomOnAMajorityAndCountsADiskOnce`.
 
-**Cost.** A restore that would just have fitted is refused. So is one of a recent backup into its own group, which needs far less, since unchanged keys are not staged.
+**Cost.** A restore that would just have fitted is refused.
 A gateway or an earlier program cannot say how much room there is, and the command then warns and goes on. Another program can still fill a disk during the restore.

@@ -33,5 +33,8 @@ func TestARestoreRefusesAMirrorThatIsNotSigned(t *testing.T) {
 	}
 	north.run("restore", signed, "--replace")
 	north.run("restore", unsigned, "--replace", "--signed=false")
+	if output, _ := stranger.try("audit", "k", "--from", unsigned); !strings.Contains(output, "forged") {
+		t.Error(output)
+	}
 	stranger.run("restore", unsigned)
 }
