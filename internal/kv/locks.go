@@ -114,7 +114,10 @@ func (k *lockKeeper) judge(c *claim) pb.Verdict {
 		k.operations.putWithKnownLease(&pb.PutRequest{Key: place.Key, IgnoreValue: true, IgnoreLease: true, Anew: true})
 		place.Token, place.Moved, c.note.state, c.note.ended = k.revision(), true, waitingNote, false
 	default:
-		if place.Loss, place.Again = c.loss, c.note.state == refusedNote; c.note.state != heardNote(c.loss) {
+		// Only one call allows for the news of a refusal, or a client with little patience would never hear any.
+		if place.Loss, place.Again = c.loss, c.note.state == refusedNote; place.Again {
+			c.note.state = waitingNote
+		} else if c.note.state != heardNote(c.loss) {
 			c.note.state = refusedNote
 		}
 		return pb.Verdict_VERDICT_REFUSED

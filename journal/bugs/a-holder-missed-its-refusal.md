@@ -7,7 +7,10 @@
 **Cause.** The refusal counted as heard as soon as it was made.
 
 **Fix.** The state machine now tells a refusal that was made from one that was heard. In gRPC the replica pings the client after the error, and reports it as heard only if the answer comes with no cancellation of that call before it. Until then each call is refused.
-A retry can overtake that report, so a call that finds an unheard refusal allows 2 s for it.
+A retry can overtake that report, so the next call allows 2 s for it, or a third of its own time.
+
+**A fault of this fix.** At first every such call waited the 2 s. A tester of locks found that a client with a shorter deadline then never heard a refusal, and its stale key blocked the lock for everybody.
+Now the call after one that has waited is refused at once, which also serves a client that gives up without naming a deadline. `TestAnImpatientCallerHearsItsRefusalAfterItHasMissedOne` shows it.
 
 **Test.** `TestAHolderThatMissesItsRefusalIsRefusedAgain` fails without the ping. Mutant `lk4` undoes the state machine's part.
 

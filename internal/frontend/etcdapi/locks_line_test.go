@@ -15,8 +15,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend/backendtest"
+	"github.com/keelhaul/keelhaul/internal/frontend/etcdapi/queuepb"
 	"github.com/keelhaul/keelhaul/internal/frontend/queue"
 )
 
@@ -136,4 +138,42 @@ func TestAHolderThatMissesItsRefusalIsRefusedAgain(t *testing.T) {
 		t.Fatal("its next call got", err)
 	}
 	must(0, mutex.Lock(ctx))
+}
+
+// A lossyLine has receipts, and gives one only for a call that has not ended. It loses the first.
+type lossyLine struct {
+	ctx   context.Context
+	calls *int
+}
+
+func (lossyLine) ReleaseWithCall(context.Context, int) {}
+func (lossyLine) MayLast(context.Context)              {}
+
+func (l lossyLine) OnReceipt(received func()) {
+	if *l.calls > 1 && l.ctx.Err() == nil {
+		time.AfterFunc(100*time.Millisecond, received)
+	}
+}
+
+func TestAnImpatientCallerHearsItsRefusalAfterItHasMissedOne(t *testing.T) {
+	for _, tellsDeadline := range []bool{false, true} {
+		play(t, func(s *scene) {
+			lease, calls := s.briefLease(), 0
+			s.hold(lease)
+			s.group.RollCall(0)
+			time.Sleep(2 * briefTTL)
+			for err := errStale; err != nil; {
+				if calls++; calls > 4 {
+					s.Fatal("its fourth call got", err)
+				}
+				ctx, giveUp := context.WithCancel(s.Context())
+				if time.AfterFunc(time.Second, giveUp); tellsDeadline {
+					ctx, giveUp = context.WithTimeout(ctx, time.Second)
+				}
+				address := &access.Address{Caller: new(access.Caller), Transport: lossyLine{ctx, &calls}}
+				_, err = s.lock(address.Context(ctx), &queuepb.JoinRequest{Name: []byte("x"), Lease: lease})
+				giveUp()
+			}
+		})
+	}
 }

@@ -7,6 +7,7 @@ import (
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 )
 
 // ErrStale refuses a call by a key from before a loss. Once its client has heard that, its next call sends the key to the back.
@@ -44,19 +45,20 @@ func (q Queues) refuse(ctx context.Context, p *Place, loss int64) error {
 	return ErrStale
 }
 
-// allowForReceipt asks again while an earlier refusal may be about to count as heard.
-func (q Queues) allowForReceipt(ctx context.Context, p *Place, response *v1.Response) (_ *v1.Response, err error) {
-	_, hasReceipts := access.AddressOf(ctx).Transport.(receipter)
-	if !hasReceipts || p.token != 0 {
+// allowForReceipt asks again if an earlier refusal comes to count as heard. It leaves the call time to hear its own.
+func (q Queues) allowForReceipt(ctx context.Context, p *Place, response *v1.Response) (*v1.Response, error) {
+	if _, hasReceipts := access.AddressOf(ctx).Transport.(receipter); !hasReceipts || p.token != 0 || !response.GetAcquire().GetAgain() {
 		return response, nil
 	}
-	for began := time.Now(); response.GetAcquire().GetAgain() && time.Since(began) < receiptWait; {
-		if err = pause(ctx, retryInterval); err == nil {
+	wait := receiptWait
+	if deadline, ok := ctx.Deadline(); ok {
+		wait = min(wait, time.Until(deadline)/3)
+	}
+	for began := time.Now(); time.Since(began) < wait && pause(ctx, retryInterval) == nil; {
+		if seen, err := q.step(ctx, p, v1.AcquireStep_ACQUIRE_STEP_LOOK); err == nil && seen.GetAcquire().GetVerdict() != v1.Verdict_VERDICT_REFUSED {
 			response, err = q.step(ctx, p, v1.AcquireStep_ACQUIRE_STEP_ASK)
-		}
-		if err != nil {
-			p.amend(func() { p.wrote = true })
-			return nil, err
+			p.amend(func() { p.wrote = p.wrote || errors.Is(err, backend.ErrUnknown) })
+			return response, err
 		}
 	}
 	return response, nil
