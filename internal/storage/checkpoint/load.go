@@ -99,8 +99,8 @@ func (l *loader) source(hashes []checksum.Hash, found func(int, []byte)) {
 		}
 	})
 	var missed []int
-	plan.Read(func(i, height int, blob []byte) {
-		if l.progress(); blob == nil {
+	plan.Read(l.progress, func(i, height int, blob []byte) {
+		if blob == nil {
 			missed = append(missed, i)
 		} else if found(i, blob); height == 0 {
 			l.read += int64(len(blob))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
@@ -476,5 +477,22 @@ func TestScrambledMemoryHealsWhilePatching(t *testing.T) {
 			g.whole(0, root)
 			g.whole(0, saved)
 		})
+	}
+}
+
+// A supervisor replaces a worker that tells of none for some seconds, and the next would load the same files.
+func TestLoadTellsOfItsProgressWhileItReadsPatches(t *testing.T) {
+	g := newPatching(t, 1, 0)
+	root := g.age(40)
+	g.patched()
+	g.stores[0].Close()
+	var untold, most int
+	s, err := Open(disk.Observed(g.dirs[0], func() { untold++ }), Options{Key: testKey, SliceSize: g.slice})
+	if err != nil {
+		t.Fatal(err)
+	}
+	g.stores[0], untold = s, 0
+	if _, err := s.Load(root, nil, roomy, new(sync.Mutex), func() { untold, most = 0, max(most, untold) }); err != nil || most > 1 {
+		t.Errorf("it made %d reads without a word: %v", most, err)
 	}
 }

@@ -281,7 +281,7 @@ func FuzzPack(f *testing.F) {
 			at := piece{&q.entry, &q, 2}.place()
 			check(reader.Read(at, q.hash))
 			sweep.Add(at, 0)
-			p.Plan([]checksum.Hash{q.hash}).Read(func(_, _ int, chunk []byte) { check(chunk) })
+			p.Plan([]checksum.Hash{q.hash}).Read(func() {}, func(_, _ int, chunk []byte) { check(chunk) })
 			p.Read([]checksum.Hash{q.hash}, func(_ int, chunk []byte) { check(chunk) })
 		}
 		for sweep.Step(testSlice, func(uint32, []byte) {}).Reads > 0 {

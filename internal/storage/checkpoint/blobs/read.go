@@ -161,8 +161,8 @@ func (p *Set) Plan(hashes []checksum.Hash) Plan {
 
 // Read calls visit for each blob that was here, in the order of the disk: a checkpoint
 // lies scattered over the files of many earlier ones. The blob is nil if it is corrupt,
-// was only staged, or has moved; Set.Read can tell which.
-func (p Plan) Read(visit func(i, height int, blob []byte)) {
+// was only staged, or has moved; Set.Read can tell which. It calls progress for each blob, and for each patch before them.
+func (p Plan) Read(progress func(), visit func(i, height int, blob []byte)) {
 	// Patches wait in memory for their bases, so if there are very many, the files are read in several passes.
 	var room int
 	for i := range p.items {
@@ -177,11 +177,12 @@ func (p Plan) Read(visit func(i, height int, blob []byte)) {
 		p.read(patchItems(items[:n]), func(_ *maker, it *item, data []byte, offset uint32) []byte {
 			it.keepBody(data, offset)
 			return nil
-		}, func(*item, []byte) {})
+		}, func(*item, []byte) { progress() })
 		p.read(items[:n], func(m *maker, it *item, data []byte, offset uint32) []byte {
 			return m.blob(&p.key, it, data, offset)
 		}, func(it *item, blob []byte) {
 			it.recipe = nil
+			progress()
 			visit(it.i, it.height(), blob)
 		})
 		items = items[n:]
