@@ -230,7 +230,10 @@ func spellsOf(key []byte, sightings []*sighting) (spells []spell) {
 // vouchedFor returns the parts of earlier spells that an epoch's record says it has kept.
 func (m *mix) vouchedFor(epoch uint64, earlier map[uint64][]spell) (kept []spell) {
 	record := m.records[epoch]
-	if record == nil || record.Restore.GetComplete() {
+	// A key of a lost range may be missing, which contradicts nothing. But an epoch that has lost the
+	// rows of large deletions names every key, since those that were unswept are back.
+	everyKey := func(r *pb.KeyRange) bool { return len(r.Start)+len(r.End) == 0 }
+	if record == nil || record.Restore.GetComplete() || slices.ContainsFunc(record.LostKeys, everyKey) {
 		return nil
 	}
 	for _, s := range earlier[m.checker.judged(record.PreviousEpoch)] {
