@@ -90,9 +90,10 @@ func mislabelled(log *chainLog, state AppliedState) bool {
 
 // savedLatest reports whether the state is that of the checkpoint which the log last ordered. Only
 // the state's own root is ever compared with other replicas', so a checkpoint is believed only then.
+// A state that is known to be wrong runs on until it is loaded again. If it became the base, no replay would meet the seal that refutes it.
 func (a *applier) savedLatest(log *chainLog) bool {
 	saved := a.Saved
-	return saved == a.State.Checkpoint() && saved.Position >= log.tip().Saving && log.has(saved.Position, saved.Entry)
+	return a.loaded() && saved == a.State.Checkpoint() && saved.Position >= log.tip().Saving && log.has(saved.Position, saved.Entry)
 }
 
 // feed sends the state machine the committed records, at most a window ahead of what it has

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
@@ -84,5 +86,38 @@ func TestGroupOfOneFindsAFlipBesideWhatItsFirstRunWrites(t *testing.T) {
 		g.Demand(flipped, "nothing flipped")
 		g.Reads(puts...)
 		g.KeptItsEpoch()
+	})
+}
+
+// The replay runs on a few entries before it is stopped, and one of those orders a checkpoint. A load from that would never meet the seal again.
+func TestAReplayThatASealRefutesMakesNoBase(t *testing.T) {
+	// The next replay races that checkpoint, so the story is told at several moments.
+	moments := map[string]int{"0s": 0, "0.1s": 1, "0.2s": 2, "0.3s": 3, "0.4s": 4, "0.5s": 5}
+	variants(t, Options{Replicas: 3}, moments, func(g *stage, tenths int) {
+		g.Run(time.Duration(tenths) * 100 * time.Millisecond)
+		puts, cast := g.Fill(), g.Cast()
+		g.AllowResets()
+		forged, leader := cast[:2], cast[0]
+		g.CutOff(cast[2])
+		g.ForgeAway(forged, puts[0])
+		g.Run(time.Second)
+		for _, n := range forged {
+			n.toil.apply = time.Hour
+		}
+		for ordered := g.Mark(leader).Head.Saving; g.Mark(leader).Head.Saving == ordered; g.Run(50 * time.Millisecond) {
+			g.Demand(g.now < time.Minute, "no checkpoint is ordered")
+			large := &pb.PutRequest{Key: []byte("large"), Value: make([]byte, 12<<10)}
+			g.begin(leader, &operation{key: "large", value: "large"}, &pb.Request{Op: &pb.Request_Put{Put: large}})
+		}
+		g.Run(200 * time.Millisecond)
+		for _, n := range forged {
+			n.toil, n.scheduled = toil{}, [replica.Actors]bool{}
+		}
+		restartProcesses(forged...)
+		g.Heal()
+		g.Run(3 * time.Second)
+		g.ConvergesWithin(bound)
+		g.checker.judgeFrom = g.now
+		g.Demand(!g.Has(puts[0]) || len(g.Resets()) > 0, "a key that clients saw missing is back within the epoch")
 	})
 }
