@@ -154,14 +154,20 @@ func (m *mix) onAnswer(answer *protocol.Answer) {
 // counts reports whether an answer is to be judged.
 func (m *mix) counts(e *exchange) bool { return e.began >= m.checker.judgeFrom }
 
-// judge checks all that these clients have seen, and then forgets it.
+// judge checks all that these clients have seen.
 func (m *mix) judge() {
 	if m == nil {
 		return
 	}
 	m.judgeLeases()
 	m.judgeCounters()
+	m.judgeLosses()
 	m.learnRestored()
 	m.judgeKeys()
-	m.sightings, m.leaseNews, m.additions = newSightings(), nil, nil
+}
+
+func (m *mix) forget() {
+	if m != nil {
+		m.sightings, m.leaseNews, m.additions = newSightings(), nil, nil
+	}
 }

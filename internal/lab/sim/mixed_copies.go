@@ -146,10 +146,16 @@ func (m *mix) learnRestored() {
 func (g *Group) restoreAmidFaults() time.Duration {
 	m, s := g.mix, newStorm(g, pick(g, nil, nil, losses, latentCorruptions))
 	m.restored = map[uint32]*pb.Page{}
+	// A roll call may end a restore. So its epoch is judged by its record, and not as if the one before had gone on.
+	g.checker.majorityWentBack = true
 	g.Run(g.between(time.Second, 3*time.Second))
 	for range 1 + g.random.IntN(3) {
 		m.steps, m.session = nil, nil
 		m.beginRestore()
+		if g.chance(0.2) {
+			g.Run(g.between(0, 200*time.Millisecond))
+			s.rotEverywhere(nil, 3, g.anyNode())
+		}
 		s.blow(g.between(0, 3*time.Second))
 	}
 	s.abate(nil)

@@ -31,9 +31,18 @@ func ruinedChunks(s *storm, leader *node, _ []*node) {
 		return !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.up() && find[protocol.Mark](n.replica).Anchor.Position <= at })
 	})
 	s.Run(s.between(0, time.Second))
-	passages := [][]byte{[]byte(put.value)}
-	for range pick(s.Group, 0, 0, 1, 3) {
-		passages = append(passages, s.anyPassage(leader)...)
+	s.rotEverywhere([][]byte{[]byte(put.value)}, pick(s.Group, 0, 0, 1, 3), leader)
+	if s.mix != nil && s.chance(0.5) {
+		s.calm = false
+		s.blow(s.between(0, 3*time.Second))
+	}
+	s.settle()
+}
+
+// rotEverywhere restarts all replicas with some passages gone from their checkpoints, and a few more that are drawn from one node's.
+func (s *storm) rotEverywhere(passages [][]byte, more int, from *node) {
+	for range more {
+		passages = append(passages, s.anyPassage(from)...)
 	}
 	s.spoil(fault{"has the same chunks rot as all others", func(_ *storm, n *node) {
 		n.kill()
@@ -47,7 +56,6 @@ func ruinedChunks(s *storm, leader *node, _ []*node) {
 			n.checkpoints.Overwrite(name, file)
 		}
 	}}, s.nodes...)
-	s.settle()
 }
 
 // anyPassage returns some bytes of a node's checkpoints that are varied enough to be in few chunks, if it finds any.
