@@ -16,7 +16,13 @@ func TestOneSeedGivesOneRun(t *testing.T) {
 	for _, class := range classes {
 		wanted[class] = 2
 	}
-	for seed := uint64(1); len(wanted) > 0; seed++ {
+	runTwice(t, 1, wanted)
+	runTwice(t, FirstMixed, map[Class]int{Minority: 1, Wreck: 1, Restores: 1, Salvages: 1})
+}
+
+// runTwice takes so many seeds of each class.
+func runTwice(t *testing.T, first uint64, wanted map[Class]int) {
+	for seed := first; len(wanted) > 0; seed++ {
 		size := SizeOf(seed)
 		class := ClassOf(seed, size)
 		if wanted[class] == 0 {
@@ -52,7 +58,7 @@ func TestFixedSeedsHold(t *testing.T) {
 		t.Skip("takes a minute of one core")
 	}
 	t.Parallel()
-	for _, campaign := range []Campaign{{From: 1, Seeds: 75}, {From: 1, Seeds: 20, Replicas: 1}, {From: 1, Seeds: 10, Replicas: 7}} {
+	for _, campaign := range []Campaign{{From: 1, Seeds: 75}, {From: 1, Seeds: 20, Replicas: 1}, {From: 1, Seeds: 10, Replicas: 7}, {From: FirstMixed, Seeds: 40, Replicas: 1}} {
 		if summary := campaign.Run(t.Context()); summary.Err() != nil {
 			var report strings.Builder
 			summary.Print(&report)
