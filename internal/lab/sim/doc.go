@@ -31,6 +31,7 @@
 //	mixed_keys.go                 no deleted key is seen, nor any two states at one revision
 //	mixed_leases.go               no lease ends early
 //	mixed_counters.go             an addition applies once
+//	mixed_locks.go                only the first in a lock's queue holds it
 //	mixed_epochs.go               an epoch loses only what its record owns up to
 //	mixed_copies.go               a backup has the state of its index, and a restore brings that back
 //

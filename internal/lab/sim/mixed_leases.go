@@ -27,6 +27,8 @@ type holder struct {
 	renewAt, probeAt, diesAt time.Duration
 	// revoked is when it first asked for that, by the fastest clock.
 	revoked time.Duration
+	// verdict is the last answer to its steps at the lock.
+	verdict *pb.AcquireResponse
 }
 
 // leaseNews is an answer that a lease was granted or renewed, or else that it is gone.
@@ -121,7 +123,7 @@ func (m *mix) revoke() {
 	})
 }
 
-// queue takes a place in a lock's queue, as package queue does.
+// queue puts a key in the lock's queue, as a client does that runs its own recipe.
 func (m *mix) queue() {
 	if owner, lease := m.anyLeaseOrNone(); lease != 0 {
 		put := &pb.PutRequest{Key: fmt.Appendf(nil, "%s/%x", lockName, lease), Lease: lease, QueuedAt: m.recent()}

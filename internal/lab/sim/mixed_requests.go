@@ -14,7 +14,6 @@ import (
 const (
 	mixedKeys, auditedKeys = 40, 20
 	mixedPrefix, mixedEnd  = "m/", "m0"
-	lockName               = mixedPrefix + "lock"
 )
 
 var habits = []struct {
@@ -22,7 +21,7 @@ var habits = []struct {
 	do     func(*mix)
 }{
 	{4, (*mix).putOne}, {4, (*mix).putMany}, {2, (*mix).deleteSome}, {4, (*mix).transact}, {1, (*mix).addToAnyKey},
-	{2, (*mix).grant}, {1, (*mix).revoke}, {1, (*mix).queue}, {1, (*mix).listLeases},
+	{2, (*mix).grant}, {1, (*mix).revoke}, {1, (*mix).queue}, {3, (*mix).contend}, {1, (*mix).listLeases},
 	{5, (*mix).count}, {1, (*mix).tidy},
 	{5, (*mix).readKeys}, {2, (*mix).countKeys}, {3, (*mix).watch}, {1, (*mix).inspect},
 	{1, (*mix).audit}, {2, (*mix).mirror},
