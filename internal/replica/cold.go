@@ -190,7 +190,7 @@ func (k *checkpointer) chunk(hash checksum.Hash) []byte {
 	if k.finishOpening(); k.checkpoints == nil {
 		return nil
 	}
-	return k.checkpoints.Blob(hash)
+	return k.checkpoints.MendBlob(hash, k.config.Working) // without this chunk the store fails, and the whole state is loaded
 }
 
 // The rest is the state machine's part.

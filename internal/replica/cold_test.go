@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -103,6 +105,31 @@ func TestKnownBugAStartWithoutAMapReadsTheWholeState(t *testing.T) {
 		wrong = fmt.Errorf("it read %d bytes before it served a state of %d", *read, size)
 	}
 	knownbug.Shows(t, wrong)
+}
+
+func TestAFlipInAColdChunkCostsNoLoadOfTheWholeState(t *testing.T) {
+	for _, key := range []int{20, 180} {
+		value, flips := fmt.Appendf(nil, "%3000d", key), 0
+		a, _ := restartedCold(t, func(dir disk.Dir) {
+			files := dir.(*disk.Memory)
+			for _, name := range must(files.List()) {
+				data := slices.Clone(files.Bytes(name))
+				if at := bytes.Index(data, value); at >= 0 {
+					data[at+100], flips = data[at+100]^1, flips+1
+					files.Overwrite(name, data)
+				}
+			}
+		})
+		got := a.ask(getOf(coldKey(key), nil)).GetRange().GetKvs()
+		if a.run(2); flips == 0 || len(got) != 1 || !bytes.Equal(got[0].Value, value) || !a.View().Cold {
+			t.Errorf("after %d flips, key %d has %d values, and the replica is %s", flips, key, len(got), a.View().State)
+		}
+		a.idle = false
+		a.run(5 * second)
+		if view := a.View(); view.Cold || view.State != consensus.StateServing {
+			t.Errorf("it is still %s", view.State)
+		}
+	}
 }
 
 func TestLongColdReadIsPutOffAndNotRefusedForGood(t *testing.T) {

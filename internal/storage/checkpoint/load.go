@@ -136,6 +136,15 @@ func (s *Store) Mend() {
 	s.blobs.Mend()
 }
 
+// MendBlob is [Store.Blob], but tries parity for a blob that is damaged. It calls progress after each file.
+func (s *Store) MendBlob(hash checksum.Hash, progress func()) (blob []byte) {
+	defer s.catch()
+	for blob = s.Blob(hash); blob == nil && s.err == nil && s.blobs.MendNext(); blob = s.Blob(hash) {
+		progress()
+	}
+	return blob
+}
+
 // Salvage makes a whole checkpoint out of what is here of another, with the
 // rest recorded as lost; see merkle.Salvage. The new root is held after a few
 // steps, and is kept until Keep has named it or the next Save or Salvage begins.

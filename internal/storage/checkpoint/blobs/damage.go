@@ -51,7 +51,7 @@ func (p *Set) onlyCorrupt(g *segment, suspects []entry) bool {
 func (p *Set) strike(g *segment, corrupt []entry) {
 	var struck []entry
 	old := g.entries
-	g.entries, g.mended, p.scrubber.alarmed = make([]entry, 0, len(old)), false, true
+	g.entries, g.mended, g.tried, p.scrubber.alarmed = make([]entry, 0, len(old)), false, false, true
 	p.prefetchEntries(old)
 	for i, e := range old {
 		at, _ := p.index.get(e.hash)

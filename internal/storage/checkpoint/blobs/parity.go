@@ -54,6 +54,16 @@ func (p *Set) Mend() {
 	}
 }
 
+// MendNext is Mend for one segment that it has not tried since damage was last found there. It reports whether there was one.
+func (p *Set) MendNext() bool {
+	i := slices.IndexFunc(p.segments, func(g *segment) bool { return !g.tried })
+	if i >= 0 {
+		p.segments[i].tried = true
+		p.mendSegment(p.segments[i])
+	}
+	return i >= 0
+}
+
 // mendSegment is Mend for one segment, and reports whether it staged anything.
 func (p *Set) mendSegment(g *segment) bool {
 	var packs [][]byte

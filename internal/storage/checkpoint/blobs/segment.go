@@ -50,6 +50,7 @@ type segment struct {
 
 	copying   bool // some of its blobs have moved, and are not yet durable there
 	mended    bool // the cleaner has tried its parity since it last lost an entry
+	tried     bool // so has MendNext
 	unscanned bool // it is taken for garbage on the evidence of samples
 	aged      bool // the cursor has reached it
 	busy      bool // this Set has written it, for that stream
