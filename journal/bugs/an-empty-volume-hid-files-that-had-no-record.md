@@ -12,3 +12,6 @@ and nobody had tried it again. A developer did. With a record, even one that nam
 **Test.** `TestAVolumeThatIsMountedOverFilesWhichItLacksIsNoWipedDisk`, on pretended mounts.
 
 **Cost.** To give those files up, the operator deletes the record.
+
+**The fix lost data at first,** as its tester showed. With the data on one volume and the checkpoints on a second that was late, the presumed record named the first. A record that names a volume is trusted in place of `/etc/fstab`, so the wait ended after 0.3 s.
+A presumed record no longer replaces that list: `TestFilesOnOneVolumeDoNotEndTheWaitForAnother`. Every test of ours had had one volume.

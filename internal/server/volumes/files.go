@@ -10,7 +10,7 @@ import (
 type file struct {
 	path   string
 	record record
-	// stint rises whenever a process begins or ends on a volume. Files that were copied before that have a lower one than the record.
+	// stint rises whenever a process ends, or begins on a volume. Files that were copied before that have a lower one than the record.
 	//
 	// Invariant: the copies with the replica's own files have at least the record's.
 	// Restored: [Watch.Renew] gives all three the highest.
@@ -45,8 +45,8 @@ func (f *file) update(to record, stint uint64) error {
 	return config.WriteRecord(f.path, lines)
 }
 
-// nextStint spares a replica that has no volumes the writes.
-func (s *survey) nextStint() {
+// beginStint does not delay the start of a replica that has no volumes.
+func (s *survey) beginStint() {
 	if slices.ContainsFunc(s.now, func(p place) bool { return p.Mount != mount{} }) {
 		s.stint++
 	}

@@ -143,9 +143,9 @@ func (w *Watch) survey() (*survey, error) {
 	}
 	s.expect(w, expected, lastResort)
 	// A volume that has never been seen may be late on its first day.
-	if !slices.ContainsFunc(expected, func(p place) bool { return p.Mount.Point != "" || p.Contested }) {
+	if !slices.ContainsFunc(expected, func(p place) bool { return p.Mount.Point != "" && !p.Presumed || p.Contested }) {
 		listed, err := w.listed(s.found)
-		if err != nil && expected == nil {
+		if err != nil && (expected == nil || expected[0].Presumed) {
 			return nil, w.unsure("it has no record of its volumes, and cannot read the system's list", err)
 		}
 		s.expect(w, listed, "take it out of "+w.fstab)
@@ -168,10 +168,11 @@ func (s *survey) expect(w *Watch, expected record, lastResort string) {
 		}
 		cure := "mount the volume that was at %s, or if it is gone for good"
 		switch moved, stale := s.moved(i, was); {
-		case moved && !stale:
+		case moved && !stale && !w.sawStale:
 			continue
 		case moved:
-			err, cure = ErrHidden, "the copy at %s is from before this replica last stopped; copy the files again, or wait until a majority serves without it, or to give up what the copy lacks"
+			w.sawStale = true
+			err, cure = ErrHidden, "the copy at %s is from before this replica last stopped; stop it, copy the files again and start it, or wait until a majority serves without it, or to give up what the copy lacks"
 		case err == ErrHidden:
 			cure = "unmount the volume at %s, or wait until a majority serves without this replica, or to give the hidden files up"
 		case !slices.Contains(s.kept.record, was) && mayHaveFiles(was.Path):

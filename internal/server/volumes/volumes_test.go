@@ -441,3 +441,38 @@ func TestAPipeInPlaceOfTheListOfVolumesIsNamed(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAStaleCopyOnAFirstVolumeIsWaitedOnUntilTheReplicaIsStartedAnew(t *testing.T) {
+	m := newMachine(t)
+	m.unmount()
+	must(0, errors.Join(os.Remove(m.VolumesRecord()), m.start()))
+	running := m.watch()
+	must(0, errors.Join(running.Renew(), os.CopyFS(m.home+"/volume", os.DirFS(m.disk))))
+	running.Close()
+	must(0, os.Rename(m.disk, m.home+"/below"))
+	m.mountAgain()
+	waiting := m.watch()
+	if err := waiting.Renew(); !errors.Is(err, ErrHidden) {
+		t.Fatal("it starts with", err)
+	}
+	for _, path := range []string{m.Mark + ".volumes", m.DataDir + "/volumes"} { // a second copy has only begun
+		must(0, os.WriteFile(path, must(os.ReadFile(m.home+"/below"+strings.TrimPrefix(path, m.disk))), 0o600))
+	}
+	if err := waiting.Renew(); !errors.Is(err, ErrHidden) {
+		t.Error("it goes on with", err)
+	}
+	waiting.Close()
+	must(0, m.start())
+}
+
+func TestFilesOnOneVolumeDoNotEndTheWaitForAnother(t *testing.T) {
+	m := newMachine(t)
+	must(0, errors.Join(os.Remove(m.VolumesRecord()), os.WriteFile(m.home+"/fstab", []byte("/dev/sdc "+m.DataDir+"/log ext4"), 0o600)))
+	for try := range 3 {
+		if err := m.start(); !errors.Is(err, ErrMissing) {
+			t.Fatalf("try %d starts with %v", try, err)
+		}
+	}
+	m.mounts[m.DataDir+"/log"] = "/"
+	must(0, m.start())
+}

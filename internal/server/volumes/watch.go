@@ -39,6 +39,8 @@ type Watch struct {
 	// replaced is set if the watch has ended on other files, though the record has nothing against them.
 	replaced bool
 	waited   bool
+	// sawStale keeps a process off a stale copy for good. The small files of the next copy may come long before its log.
+	sawStale bool
 }
 
 // own is the files that a process uses.
@@ -204,7 +206,7 @@ func (w *Watch) endStint() {
 	}
 	infos := w.look()
 	if s, err := w.survey(); err == nil && s.missing == nil && slices.Equal(s.found, w.own.found) && slices.EqualFunc(infos, w.own.infos, os.SameFile) && slices.Equal(s.kept.record, s.now) {
-		s.nextStint()
+		s.stint++
 		_, _ = s.save() // then it is as after a kill
 	}
 }
@@ -228,7 +230,7 @@ func (w *Watch) Renew() error {
 			return w.unsure("its volumes have changed", err)
 		}
 	}
-	s.nextStint()
+	s.beginStint()
 	recorded, err := s.save()
 	if !recorded {
 		return w.unsure("it cannot record its volumes; let it write in "+filepath.Dir(s.kept.path), err)
