@@ -107,22 +107,42 @@ func TestKnownBugAStartWithoutAMapReadsTheWholeState(t *testing.T) {
 	knownbug.Shows(t, wrong)
 }
 
+// damagedCold is restartedCold, with the files damaged from where a key's value begins.
+func damagedCold(t *testing.T, key int, damage func(from []byte)) (a *alone, value []byte) {
+	value, found := fmt.Appendf(nil, "%3000d", key), false
+	a, _ = restartedCold(t, func(dir disk.Dir) {
+		files := dir.(*disk.Memory)
+		for _, name := range must(files.List()) {
+			data := slices.Clone(files.Bytes(name))
+			if at := bytes.Index(data, value); at >= 0 {
+				damage(data[at:])
+				files.Overwrite(name, data)
+				found = true
+			}
+		}
+	})
+	if !found {
+		t.Fatal("no file has the value")
+	}
+	return a, value
+}
+
+// The state machine cannot wait for a peer's copy.
+func TestKnownBugAColdChunkThatParityCannotMendCostsALoadOfTheWholeState(t *testing.T) {
+	a, _ := damagedCold(t, 20, func(from []byte) { clear(from[:min(len(from), 32<<10)]) })
+	var wrong error
+	if a.ask(getOf(coldKey(20), nil)); a.stateMachine.store.Err() != nil {
+		wrong = fmt.Errorf("one get has failed the store: %w", a.stateMachine.store.Err())
+	}
+	knownbug.Shows(t, wrong)
+}
+
 func TestAFlipInAColdChunkCostsNoLoadOfTheWholeState(t *testing.T) {
 	for _, key := range []int{20, 180} {
-		value, flips := fmt.Appendf(nil, "%3000d", key), 0
-		a, _ := restartedCold(t, func(dir disk.Dir) {
-			files := dir.(*disk.Memory)
-			for _, name := range must(files.List()) {
-				data := slices.Clone(files.Bytes(name))
-				if at := bytes.Index(data, value); at >= 0 {
-					data[at+100], flips = data[at+100]^1, flips+1
-					files.Overwrite(name, data)
-				}
-			}
-		})
+		a, value := damagedCold(t, key, func(from []byte) { from[100] ^= 1 })
 		got := a.ask(getOf(coldKey(key), nil)).GetRange().GetKvs()
-		if a.run(2); flips == 0 || len(got) != 1 || !bytes.Equal(got[0].Value, value) || !a.View().Cold {
-			t.Errorf("after %d flips, key %d has %d values, and the replica is %s", flips, key, len(got), a.View().State)
+		if a.run(2); len(got) != 1 || !bytes.Equal(got[0].Value, value) || !a.View().Cold {
+			t.Errorf("key %d has %d values, and the replica is %s", key, len(got), a.View().State)
 		}
 		a.idle = false
 		a.run(5 * second)

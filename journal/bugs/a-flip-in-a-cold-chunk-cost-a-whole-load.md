@@ -9,7 +9,11 @@ When that befell a majority, nothing was served until the whole state had been r
 
 **Fix.** Before it gives a chunk up, a cold store tries the parity of the files that have gaps. Each file is tried once for each damage that is found in it, so many flips cost no more than one read of the flushes that they hit.
 
-**What is left.** Damage that parity cannot mend, such as two flips far apart in one MiB, still costs the load.
+With the tester's script at 1 GB, on disks of 40 MiB/s, writes stopped only for the first 3.1 s after one aimed flip on each replica, and for 4.3 and 4.4 s after 150 random ones. The tester had seen a minute, at 2 GB.
+
+**What is left.** Damage that parity cannot mend, such as two flips far apart in one MiB, still costs the load: `TestKnownBugAColdChunkThatParityCannotMendCostsALoadOfTheWholeState`.
+Two more runs with 150 flips, each after an earlier power cut, ended with a get that was not answered. We have the logs of one. Its anchors stayed damaged for over the 5 s that a repair may take, so they counted as lost, and the replicas were out for up to 29 s.
+We did not find out why that repair was slow, or why the get failed.
 
 **Test.** `TestAFlipInAColdChunkCostsNoLoadOfTheWholeState`.
 
