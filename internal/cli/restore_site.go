@@ -66,7 +66,7 @@ func (r *run) requireOneSite() error {
 		}
 	}
 	if unknown := r.strangers(seen); len(unknown) > 0 {
-		return fmt.Errorf("these endpoints do not answer, and may be of another site than the rest:\n%w\n%s, and leave out those that are down", errors.Join(unknown...), advice)
+		return fmt.Errorf("these endpoints do not answer, and may be of another site than the rest:\n%w\n%s, and leave out those that are down. In place of a name for several hosts, list the replicas", errors.Join(unknown...), advice)
 	}
 	return nil
 }

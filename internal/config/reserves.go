@@ -10,7 +10,7 @@ import (
 	"strings"
 )
 
-// Each reserve of a group gets a succession of its own. So if two take over, one outranks the other for good, and can have it retired.
+// Each reserve of a group gets a succession of its own. So if two take over, one outranks the other, and can have it retired.
 
 // reservesFile has a line for each reserve that a directory knows of: its succession, and its first replica's address.
 const reservesFile = "reserves"

@@ -10,4 +10,4 @@
 
 **Test.** `TestARestoreSeesEveryHostOfAName`.
 
-**Cost.** A look-up for each member. A name that is changed while the command runs, or whose server gives one address at a time, can still hide a site.
+**Cost.** A look-up for each member. A group's name that also has addresses which cannot be reached, as of IPv6, is refused, with the advice to list the replicas. A name that is changed while the command runs, or whose server gives one address at a time, can still hide a site.

@@ -21,4 +21,5 @@ If too few replicas serve, the command says that the thief still has the secret,
 
 **What is left.** The thief keeps the hash key, and clients read no revocations.
 A hash that resists the holder of its key would be several times as dear on every write, and would change the format. To compare bytes before a chunk is taken as known would cover the disk, but not the digests that replicas compare.
-For clients to refuse the thief, each of the three would have to verify the signed list, keep it across restarts, and check it in each handshake. That would still miss stock clients and new ones, and a fault in it would shut a fleet out. We did not build it. A new host name for the new member covers every client.
+For clients to refuse the thief, each of the three would have to verify the signed list, keep it across restarts, and check it in each handshake. That would still miss stock clients and new ones, and a fault in it would shut a fleet out. We did not build it. A new host name for the new member covers every client that does not use one name for the whole group.
+A `confirm` in another copy of the directory does not know that the secret is stolen.

@@ -16,3 +16,5 @@ To wait for it would make the second reserve useless, and the mirror is no judge
 **Test.** `TestOfTwoReservesThatTakeOverTheLaterOutranksTheOther`.
 
 **Cost.** A file in `authority/`. Two copies of the directory can still give the same number.
+
+**A second reader** agreed for a first reserve that is silent. But one that answers could be asked by a takeover with `--dir`, which has its address; that is not built. And the lead of the later one's stamps [lasts only 30 days](an-old-site-outranks-its-reserve-after-30-days.md).

@@ -11,4 +11,4 @@ The client gets the same bytes in each. To wait for A in the first is to wait fo
 **What we tried.** To put the id beside the certificate, where the clients would find it unasked. That does nothing in plain text. Under TLS it helps only where two groups share an authority, by `init --authority`.
 But that exists so that devices keep their files and move to the new group, and the id would shut every one of them out.
 
-**What helps.** `KEELHAUL_GROUP`, or a file of members once one has been written. `TestKnownBugANewClientThatIsNotGivenItsGroupCanJoinAStranger` shows the case.
+**What helps.** `KEELHAUL_GROUP`, or a file of members. That is written only once the members have changed; to write it at the first answer would bind every later start, and is not built. `TestKnownBugANewClientThatIsNotGivenItsGroupCanJoinAStranger` shows the case.

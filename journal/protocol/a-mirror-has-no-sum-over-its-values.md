@@ -17,3 +17,5 @@
 A corruption of memory is caught before that, since a replica runs each read twice. Each base also ends any such error, at least once a day.
 
 **Wrong guesses.** That option 3 would protect the last cut, which is the one that a takeover uses.
+
+A second reader noted that `mirror check` could do option 3 with no cost to the mirror's memory. That would show such a bug on real data, and is not built.

@@ -24,3 +24,5 @@
 5. The certificate that restores signs the order. It may delete every key at the old site anyway. But the old site lacks the revocations that were made since it went down, and an order, unlike a deletion, outlasts a restore. So any certificate with all rights that was ever stolen would be enough.
 
 Option 3 removes no wrong answer that a running `retire` leaves. Each of the others gives a way to stop a healthy region, in exchange for one command in a procedure that an operator already follows by hand. We judge that the greater risk.
+
+A second reader found one more option, which is not built and which these objections do not meet: the old site only pauses, for as long as a majority of the reserve says under TLS that it has taken over. It is the next to try.

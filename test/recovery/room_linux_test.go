@@ -8,11 +8,13 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 )
 
-func TestARestoreThatWouldFillTheDisksIsRefused(t *testing.T) {
+// smallDisk returns a group with one key, and the arguments of a restore that is larger than its disk.
+func smallDisk(t *testing.T) (site, []string) {
 	if exec.Command("unshare", "--map-root-user", "--mount", "mount", "-t", "tmpfs", "none", t.TempDir()).Run() != nil {
 		t.Skip("mounting a tmpfs takes user namespaces")
 	}
@@ -33,7 +35,23 @@ func TestARestoreThatWouldFillTheDisksIsRefused(t *testing.T) {
 		return append([]string{"unshare", "--map-root-user", "--mount", "sh", "-c", onASmallDisk, r.DataDir}, serve...)
 	}})
 	small.run("put", "k", "old", "--timeout", "2m")
-	small.refuses("r1 has", "restore", file, "--replace", "--from-group", must(config.LoadGroup(source.Dir())).GroupName())
+	return small, []string{"restore", file, "--replace", "--from-group", must(config.LoadGroup(source.Dir())).GroupName()}
+}
+
+func TestARestoreThatWouldFillTheDisksIsRefused(t *testing.T) {
+	small, restore := smallDisk(t)
+	small.refuses("r1 has", restore...)
 	small.stock(small.Endpoints()...).reads("old")
 	small.run("put", "k", "v", "--timeout", "30s")
+}
+
+// What a restore has staged is dropped only by a reset, and that must be written.
+func TestKnownBugARestoreThatFillsTheDisksLeavesTheGroupDown(t *testing.T) {
+	small, restore := smallDisk(t)
+	small.refuses("", append(restore, "--ignore-room", "--timeout", "5s")...)
+	var wrong error
+	if output, err := small.command("put", "k", "v", "--timeout", "30s").CombinedOutput(); err != nil {
+		wrong = fmt.Errorf("30 s after the restore failed: %s", output)
+	}
+	knownbug.MayShow(t, wrong) // On a busy machine the restore may give up before the disk is full.
 }

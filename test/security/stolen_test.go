@@ -234,7 +234,8 @@ func TestTheSecretOfARevokedReplicaForcesNoEpoch(t *testing.T) {
 	})
 	g.refuses(thief, 0, 1)
 	var wrong error
-	for began := time.Now(); wrong == nil && time.Since(began) < 5*time.Second; time.Sleep(200 * time.Millisecond) {
+	for round := 0; wrong == nil && round < 50; round++ {
+		time.Sleep(200 * time.Millisecond)
 		for seat := range 2 {
 			status := cluster.ReadStatus(g.Endpoints()[seat])
 			v1.NewKeelhaulClient(g.dial(seat, meter.tls)).Present(t.Context(), forgedSeal(thief, status.Epoch))
