@@ -205,7 +205,7 @@ func printRequests(to io.Writer, records []protocol.Record, state *replica.Repla
 					}
 					seen[ticket] = true
 				}
-				write := &pb.Request{Producer: request.Producer, Op: request.Op}
+				write := &pb.Request{Producer: request.Producer, Op: kvapi.AsPlainWrite(request).Op}
 				if asJSON {
 					text, _ := protojson.Marshal(write)
 					fmt.Fprintf(out, `{"position":%d,"request":%s}`+"\n", record.Position, text)

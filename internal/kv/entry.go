@@ -106,7 +106,8 @@ func (m *Machine) applyBatch(batch Batch, keep bool) (responses [][]byte) {
 func (m *Machine) reportWrite(by Author, request, answer []byte) {
 	if r, wrapped := by.OpenWrite(request); r != nil {
 		response, _ := pb.UnwrapResponse(answer, wrapped)
-		m.OnWrite(response.Err() != nil && response.Error != pb.Error_ERROR_LEASE_ENDING)
+		idle := response.GetRelease().GetSpared() != nil || response.GetAcquire() != nil && !response.GetAcquire().IsNew
+		m.OnWrite(idle || response.Err() != nil && response.Error != pb.Error_ERROR_LEASE_ENDING)
 	}
 }
 

@@ -35,6 +35,8 @@ type claim struct {
 
 func (c *claim) looks() bool { return c.Step == pb.AcquireStep_ACQUIRE_STEP_LOOK }
 
+func (c *claim) setsValue() bool { return c.Claimant == pb.Claimant_CLAIMANT_CAMPAIGN && c.Token == 0 }
+
 func (k *lockKeeper) acquire(r *pb.AcquireRequest) *pb.AcquireResponse {
 	c := &claim{AcquireRequest: r, response: new(pb.AcquireResponse), loss: k.epochs.lastLoss()}
 	if !c.looks() {
@@ -111,12 +113,16 @@ func (k *lockKeeper) judge(c *claim) pb.Verdict {
 		} else if c.looks() {
 			return pb.Verdict_VERDICT_GONE
 		}
-		k.operations.putWithKnownLease(&pb.PutRequest{Key: place.Key, IgnoreValue: true, IgnoreLease: true, Anew: true})
+		move := &pb.PutRequest{Key: place.Key, IgnoreValue: true, IgnoreLease: true, Anew: true}
+		if c.setsValue() {
+			move.Value, move.IgnoreValue = c.Value, false
+		}
+		k.operations.putWithKnownLease(move)
 		place.Token, place.Moved, c.note.state, c.note.ended = k.revision(), true, waitingNote, false
 	default:
-		// Only one call allows for the news of a refusal, or a client with little patience would never hear any.
-		if place.Loss, place.Again = c.loss, c.note.state == refusedNote; place.Again {
-			c.note.state = waitingNote
+		place.Loss, place.Again, place.Last = c.loss, c.note.state == refusedNote, c.note.state == refusedAgainNote
+		if place.Again || place.Last {
+			c.note.state = refusedAgainNote
 		} else if c.note.state != heardNote(c.loss) {
 			c.note.state = refusedNote
 		}
@@ -136,7 +142,7 @@ func (k *lockKeeper) judgeFresh(c *claim) pb.Verdict {
 	}
 	if c.Token == 0 && !c.looks() {
 		c.note.line, c.note.call = c.Take.GetLine(), c.Take.GetCall()
-		if c.Claimant == pb.Claimant_CLAIMANT_CAMPAIGN && !bytes.Equal(k.keys.current(place.Key).Value, c.Value) {
+		if c.setsValue() && !bytes.Equal(k.keys.current(place.Key).Value, c.Value) {
 			k.operations.putWithKnownLease(&pb.PutRequest{Key: place.Key, Value: c.Value, Lease: c.Lease})
 		}
 	}

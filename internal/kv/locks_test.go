@@ -3,12 +3,14 @@ package kv
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/format"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	. "github.com/keelhaul/keelhaul/internal/kv/kvapi"
 )
 
 const contestTTL = 4 * time.Second
@@ -249,5 +251,30 @@ func BenchmarkAStepOfTheLastWaiter(b *testing.B) {
 				r.must(ask)
 			}
 		})
+	}
+}
+
+func TestAnExportShowsALocksWritesAsPlainOnes(t *testing.T) {
+	r, take := newRig(t, Limits{}), &pb.AcquireRequest{Name: text("x"), Lease: 1, Value: text("v")}
+	r.must(grant(1, 60))
+	var refused []bool
+	r.OnWrite = func(is bool) { refused = append(refused, is) }
+	batch := batchOf(take, take, &pb.ReleaseRequest{Key: text("x/1")}, &pb.ReleaseRequest{Key: text("x/1"), Take: &pb.Take{Call: 1}})
+	r.Apply([]Batch{batch}, 0)
+	writes := slices.Collect(Writes(batch.Data))
+	put, deletion := AsPlainWrite(writes[0]).GetPut(), AsPlainWrite(writes[3]).GetDeleteRange()
+	if !slices.Equal(refused, []bool{false, true, true, false}) || string(put.GetKey()) != "x/1" || string(put.GetValue()) != "v" || string(deletion.GetKey()) != "x/1" {
+		t.Error(refused, put, deletion)
+	}
+}
+
+func TestACampaignMovesItsKeyWithItsNewValueInOnePut(t *testing.T) {
+	c, r := newContest(t, 0), &pb.AcquireRequest{Name: text("x"), Lease: 1, Claimant: pb.Claimant_CLAIMANT_CAMPAIGN}
+	c.must(grant(1, 60), r)
+	c.lose(false)
+	c.must(&pb.AcquireRequest{Name: r.Name, Lease: 1, Step: pb.AcquireStep_ACQUIRE_STEP_HEARD, Loss: c.epochs.lastLoss()})
+	r.Value = text("new")
+	if moved := c.must(r, get("x/1", "")).GetRange().Kvs[0]; moved.Version != 1 || string(moved.Value) != "new" {
+		t.Error(moved)
 	}
 }

@@ -23,8 +23,8 @@ const (
 	// waitingNote says that its grace was not over at its last step, and readyNote that it was.
 	waitingNote, readyNote = -1, -3
 	heldNote               = -4
-	// refusedNote is for a refusal that its client may not have heard.
-	refusedNote = -5
+	// These are for one refusal that its client may not have heard, and for more.
+	refusedNote, refusedAgainNote = -5, -7
 	// restoredNote is for a place that was first in a backup, and may have won.
 	restoredNote = -6
 )

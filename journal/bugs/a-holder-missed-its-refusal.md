@@ -10,7 +10,10 @@
 A retry can overtake that report, so the next call allows 2 s for it, or a third of its own time.
 
 **A fault of this fix.** At first every such call waited the 2 s. A tester of locks found that a client with a shorter deadline then never heard a refusal, and its stale key blocked the lock for everybody.
-Now the call after one that has waited is refused at once, which also serves a client that gives up without naming a deadline. `TestAnImpatientCallerHearsItsRefusalAfterItHasMissedOne` shows it.
+Now only the second call waits, which also serves a client that gives up without naming a deadline. `TestAnImpatientCallerHearsItsRefusalAfterItHasMissedOne` shows it.
+
+**Another.** The same tester found that nginx answers no ping once a call has ended, so a client behind it was refused for ever. We had guessed that every proxy answers pings itself.
+The third refusal now needs only a ping before it. `TestACallerBehindAProxyThatGivesNoReceiptIsRefusedThreeTimesAtMost` shows it. A holder that misses three in a row can still lose the lock unawares.
 
 **Test.** `TestAHolderThatMissesItsRefusalIsRefusedAgain` fails without the ping. Mutant `lk4` undoes the state machine's part.
 

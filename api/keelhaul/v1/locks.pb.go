@@ -441,8 +441,10 @@ type AcquireResponse struct {
 	WaitMillis int64 `protobuf:"varint,9,opt,name=wait_millis,json=waitMillis,proto3" json:"wait_millis,omitempty"`
 	Ttl        int64 `protobuf:"varint,10,opt,name=ttl,proto3" json:"ttl,omitempty"`
 	// With VERDICT_REFUSED, the index at which the loss opened, and whether an earlier call was refused, and may yet be known to have heard.
-	Loss          int64            `protobuf:"varint,11,opt,name=loss,proto3" json:"loss,omitempty"`
-	Again         bool             `protobuf:"varint,12,opt,name=again,proto3" json:"again,omitempty"`
+	Loss  int64 `protobuf:"varint,11,opt,name=loss,proto3" json:"loss,omitempty"`
+	Again bool  `protobuf:"varint,12,opt,name=again,proto3" json:"again,omitempty"`
+	// Two were, and no receipt has come. Some proxies give none, so this refusal has to do without.
+	Last          bool             `protobuf:"varint,14,opt,name=last,proto3" json:"last,omitempty"`
 	Reads         []*RangeResponse `protobuf:"bytes,13,rep,name=reads,proto3" json:"reads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -558,6 +560,13 @@ func (x *AcquireResponse) GetLoss() int64 {
 func (x *AcquireResponse) GetAgain() bool {
 	if x != nil {
 		return x.Again
+	}
+	return false
+}
+
+func (x *AcquireResponse) GetLast() bool {
+	if x != nil {
+		return x.Last
 	}
 	return false
 }
@@ -827,7 +836,7 @@ const file_keelhaul_v1_locks_proto_rawDesc = "" +
 	"\x04loss\x18\x0f \x01(\x03R\x04loss\".\n" +
 	"\x04Take\x12\x12\n" +
 	"\x04line\x18\x01 \x01(\x06R\x04line\x12\x12\n" +
-	"\x04call\x18\x02 \x01(\x03R\x04call\"\xf9\x02\n" +
+	"\x04call\x18\x02 \x01(\x03R\x04call\"\x8d\x03\n" +
 	"\x0fAcquireResponse\x12.\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x14.keelhaul.v1.VerdictR\averdict\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -843,7 +852,8 @@ const file_keelhaul_v1_locks_proto_rawDesc = "" +
 	"\x03ttl\x18\n" +
 	" \x01(\x03R\x03ttl\x12\x12\n" +
 	"\x04loss\x18\v \x01(\x03R\x04loss\x12\x14\n" +
-	"\x05again\x18\f \x01(\bR\x05again\x120\n" +
+	"\x05again\x18\f \x01(\bR\x05again\x12\x12\n" +
+	"\x04last\x18\x0e \x01(\bR\x04last\x120\n" +
 	"\x05reads\x18\r \x03(\v2\x1a.keelhaul.v1.RangeResponseR\x05reads\"b\n" +
 	"\x0eReleaseRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x17\n" +

@@ -31,7 +31,7 @@ const (
 func (r Rules) Known() bool { return r == Unsliced || Rules7 <= r && r <= Current }
 
 // Fingerprint is a hash of what the current rules make of a recorded log: see recorded_test.go in package kv, which checks it.
-const Fingerprint = "91e5cf9e"
+const Fingerprint = "3d66978a"
 
 // Link returns the name by which replicas open a link on a lane. Builds that would apply an entry differently never agree on it.
 func Link(lane string) string { return fmt.Sprintf("keelhaul/%d-%s/%s", Wire, Fingerprint, lane) }

@@ -137,7 +137,12 @@ func TestAHolderThatMissesItsRefusalIsRefusedAgain(t *testing.T) {
 	if err := mutex.Lock(ctx); status.Code(err) != codes.FailedPrecondition {
 		t.Fatal("its next call got", err)
 	}
-	must(0, mutex.Lock(ctx))
+	if status.Code(mutex.Lock(ctx)) == codes.FailedPrecondition { // A third call does not wait for the receipt.
+		must(0, mutex.Lock(ctx))
+	}
+	if !must(client.Txn(ctx).If(mutex.IsOwner()).Commit()).Succeeded || noteOfFirst(b) != held {
+		t.Error("it has not won")
+	}
 }
 
 // A lossyLine has receipts, and gives one only for a call that has not ended. It loses the first.
@@ -176,4 +181,19 @@ func TestAnImpatientCallerHearsItsRefusalAfterItHasMissedOne(t *testing.T) {
 			}
 		})
 	}
+}
+
+// nginx is done with a connection once a call has ended, and answers no ping after that.
+func TestACallerBehindAProxyThatGivesNoReceiptIsRefusedThreeTimesAtMost(t *testing.T) {
+	play(t, func(s *scene) {
+		lease := s.briefLease()
+		s.hold(lease)
+		s.group.RollCall(0)
+		ctx := (&access.Address{Caller: new(access.Caller), Transport: lossyLine{s.Context(), new(0)}}).Context(s.Context())
+		for _, want := range []error{errStale, errStale, errStale, nil} {
+			if _, err := s.lock(ctx, &queuepb.JoinRequest{Name: []byte("x"), Lease: lease}); err != want {
+				s.Errorf("it got %v, want %v", err, want)
+			}
+		}
+	})
 }

@@ -23,23 +23,24 @@ type receipter interface {
 // receiptWait is how long a call allows for the receipt of an earlier refusal, which the call may have overtaken.
 const receiptWait = 2 * time.Second
 
-// refuse returns ErrStale, and tells the group once the client has heard. Without receipts that must be taken on trust.
-func (q Queues) refuse(ctx context.Context, p *Place, loss int64) error {
+// refuse returns ErrStale, and tells the group once the client has heard. Without receipts that must be taken on trust,
+// and so must the last refusal, if its client is there just before.
+func (q Queues) refuse(ctx context.Context, p *Place, refusal *v1.AcquireResponse) error {
 	heard := func(ctx context.Context) {
 		if p.sound() { // If this fails, the client is only refused again.
 			_, _ = q.do(ctx, func() *v1.Request {
 				request := p.request(v1.AcquireStep_ACQUIRE_STEP_HEARD)
-				request.GetAcquire().Loss = loss
+				request.GetAcquire().Loss = refusal.Loss
 				return request
 			})
 		}
 	}
 	address := access.AddressOf(ctx)
-	if transport, ok := address.Transport.(receipter); ok {
+	if transport, ok := address.Transport.(receipter); ok && !refusal.Last {
 		transport.OnReceipt(func() {
 			heard((&access.Address{Addr: address.Addr, Caller: address.Caller}).Context(context.Background()))
 		})
-	} else {
+	} else if access.StillWanted(ctx) == nil {
 		heard(ctx)
 	}
 	return ErrStale

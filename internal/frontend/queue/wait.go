@@ -176,7 +176,7 @@ func (q Queues) ask(ctx context.Context, p *Place) (*v1.Response, error) {
 		// listening, so the key must not come back. A client that listens calls again.
 		return nil, errPlaceLost
 	case place.GetVerdict() == v1.Verdict_VERDICT_REFUSED:
-		return nil, q.refuse(ctx, p, place.Loss)
+		return nil, q.refuse(ctx, p, place)
 	}
 	return response, nil
 }

@@ -37,3 +37,13 @@ func validateAcquire(r *pb.AcquireRequest) pb.Error {
 	}
 	return code
 }
+
+// AsPlainWrite returns the put or the deletion that a request about a lock has made, or else the request.
+func AsPlainWrite(r *pb.Request) *pb.Request {
+	if lock := r.GetAcquire(); lock != nil {
+		return &pb.Request{Op: &pb.Request_Put{Put: &pb.PutRequest{Key: lock.Key(), Value: lock.Value, Lease: lock.Lease}}}
+	} else if release := r.GetRelease(); release != nil {
+		return &pb.Request{Op: &pb.Request_DeleteRange{DeleteRange: &pb.DeleteRangeRequest{Key: release.Key, PrevKv: release.PrevKv}}}
+	}
+	return r
+}
