@@ -10,5 +10,6 @@ So five in six attempts failed, and each failure lengthened a controller's back-
 **Fix.** [A full port takes newcomers as guests](../clients/a-full-port-takes-guests.md).
 
 **Test.** `TestHoldersRenewAtAFullPortAndAreThenSentOn`, `TestGuestsAreFewAndLeaveTheOperatorsTheirSeats` and `TestAGuestThatComesStraightBackIsRefused`.
+Three runs of the 200,000 then lost no lease, and all were back 36, 38 and 53 s after the power. But the loss had shown in only four runs of six before.
 
 **Cost.** That page has it.

@@ -26,4 +26,5 @@ With guests they made 950 visits, but 66 leases still ended: whoever has just be
 
 ## What it costs
 
-A port that stays full makes up to one handshake a second for every 256 seats, which is a tenth of a core at 20,000. A client that connects to every endpoint, as clientv3 does, has streams broken at a full one, where it used not to get in. Watches resume, and a call of Lock that waits there fails.
+A port that stays full makes up to one handshake a second for every 256 seats, which is a tenth of a core at 20,000. A client that connects to every endpoint, as clientv3 does, has streams broken at a full one, where it used not to get in. Watches resume, but the election service's Observe ends.
+A tester found that 6 to 8% of such a client's calls of Lock failed, with one replica of three full. So a guest's Lock and Campaign are refused before they begin, in the words that clientv3 repeats elsewhere.

@@ -55,6 +55,11 @@ func (ctl *Controller) hasRoomForGuest() bool {
 // Guests is about how many a port that is full has room for.
 func (ctl *Controller) Guests() int64 { return max(ctl.Held().Connections/guestsShare, 1) }
 
+// IsGuest reports whether the caller may soon be sent away, so that it should begin no call that waits.
+func (c *Caller) IsGuest() bool {
+	return time.Since(time.Unix(0, c.hosted.Load())).Abs() < Visit+Visit/4
+}
+
 // MayStay reports whether a seat has come free for a guest.
 func (c *Caller) MayStay() bool {
 	ctl := c.controller

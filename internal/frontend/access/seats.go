@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"strings"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/config/rights"
 )
@@ -90,6 +91,7 @@ func (c *Caller) seat(from net.Addr, onThisMachine, hosts bool) (isGuest bool, _
 		} else if !ctl.anyMakesWay(p, own.held[p]) {
 			defer ctl.mutex.Unlock()
 			if hosts && ctl.hasRoomForGuest() && ctl.guests.sign(c) {
+				c.hosted.Store(time.Now().UnixNano())
 				return true, nil
 			}
 			c.join(strangers)

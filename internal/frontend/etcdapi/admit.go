@@ -14,9 +14,14 @@ import (
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 )
 
+var errGuest = backend.Refuse(backend.ErrNotServing, access.ErrFull)
+
 // Admit refuses a gRPC call in an overload, by its method alone. Calls that show or
 // end something go on being served.
 func (s *Service) Admit(caller *access.Caller, method string, arrived time.Time) error {
+	if (strings.HasSuffix(method, ".Lock/Lock") || strings.HasSuffix(method, ".Election/Campaign")) && caller.IsGuest() {
+		return refusal(caller, errGuest) // A stock client repeats a refusal elsewhere, but no call that was cut off.
+	}
 	_, holds := s.backend.(backend.Remote) // A gateway tries a refused renewal again, which spares its client a new connection.
 	renewal := method == pb.Lease_LeaseKeepAlive_FullMethodName && !holds
 	if renewal || strings.HasPrefix(method, "/etcdserverpb.KV/") || method == pb.Lease_LeaseGrant_FullMethodName {

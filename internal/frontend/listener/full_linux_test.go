@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/rpc"
@@ -96,17 +97,17 @@ func TestHoldersRenewAtAFullPortAndAreThenSentOn(t *testing.T) {
 	_, address := start(t, config)
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
-	connect := func(name string) pb.LeaseClient {
+	connect := func(name string) *grpc.ClientConn {
 		dialer := grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) {
 			return (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}).Dial("tcp", address)
 		})
 		conn := must(grpc.NewClient("passthrough:///"+address, dialer, grpc.WithTransportCredentials(credentials.NewTLS(authority.client(name, false)))))
 		t.Cleanup(func() { conn.Close() })
-		return pb.NewLeaseClient(conn)
+		return conn
 	}
 	var leases []int64
 	for i := range guests {
-		leases = append(leases, must(connect(fmt.Sprint("late-", i)).LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: 60}, grpc.WaitForReady(true))).ID)
+		leases = append(leases, must(pb.NewLeaseClient(connect(fmt.Sprint("late-", i))).LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: 60}, grpc.WaitForReady(true))).ID)
 	}
 	for i := range seats - guests {
 		if err := greeting(tls.Client(dialFrom(t, 2, address), authority.client(fmt.Sprint("rtu-", i), false))); err != nil {
@@ -115,7 +116,13 @@ func TestHoldersRenewAtAFullPortAndAreThenSentOn(t *testing.T) {
 	}
 	var streams []pb.Lease_LeaseKeepAliveClient
 	for i, id := range leases {
-		stream, err := connect(fmt.Sprint("late-", i)).LeaseKeepAlive(ctx)
+		conn := connect(fmt.Sprint("late-", i))
+		for _, waits := range []string{"/v3lockpb.Lock/Lock", "/v3electionpb.Election/Campaign"} {
+			if err := conn.Invoke(ctx, waits, new(emptypb.Empty), new(emptypb.Empty)); status.Convert(err).Message() != "there is no connection available" {
+				t.Error(waits, "is not sent elsewhere:", err)
+			}
+		}
+		stream, err := pb.NewLeaseClient(conn).LeaseKeepAlive(ctx)
 		if err != nil {
 			t.Fatal(i, err)
 		}
