@@ -48,6 +48,8 @@ type absences struct {
 	leases     int
 	// earliest is the lowest serial number of a renewal whose successor is overdue, and lastLate the highest of a late one. Either may be zero.
 	earliest, lastLate int64
+	// reprieved says that some lease has a reprieve.
+	reprieved bool
 }
 
 // take goes on with the pass, over as many timers as fall to so much time.
@@ -65,6 +67,7 @@ func (c *census) take(t *Timers, elapsed time.Duration, epoch int64) {
 				c.note(timer, left-timer.reprieve)
 			}
 			t.reviewReprieve(int(i), left)
+			c.seen.reprieved = c.seen.reprieved || timer.reprieve > 0
 		}
 	}
 	if c.at == censusPeriod {

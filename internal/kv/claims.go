@@ -82,7 +82,7 @@ func (w *leaseWatch) claim() (data []byte) {
 	}
 	claim := AppendNumbers(t.standstill.appendReport(nil, w.spells.current(), w.missing()), w.meta.epoch)
 	for _, watch := range t.stopwatches {
-		claim = AppendNumbers(claim, watch.last, watch.age.Milliseconds())
+		claim = AppendNumbers(claim, watch.last, t.claimedAge(&watch).Milliseconds())
 	}
 	copy(t.sent[1:], t.sent[:])
 	t.sinceClaim, t.sent[0] = 0, checksum.OfBytes(claim)

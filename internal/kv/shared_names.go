@@ -59,3 +59,12 @@ func (t *Timers) reviewReprieve(i int, left time.Duration) {
 		t.set(i, left+timer.reprieve)
 	}
 }
+
+// claimedAge keeps a cohort from being dropped while a lease of it may have a reprieve. A restart forgets the reprieve,
+// and without the cohort would give the lease another TTL.
+func (t *Timers) claimedAge(watch *stopwatch) time.Duration {
+	if t.census.found.reprieved {
+		return min(watch.age, max(watch.longest, 0))
+	}
+	return watch.age
+}

@@ -62,6 +62,20 @@ func TestTheDeadOfAFleetThatSharesANameEndAMinuteLate(t *testing.T) {
 	}
 }
 
+// The whole fleet dies as it is coming back, so no later renewal has a cohort.
+func TestARestartAddsNoTimeToAReprieve(t *testing.T) {
+	slow.Test(t)
+	f := newSharingFleet(t, 0)
+	f.trickle(5*time.Second, 35*time.Second)
+	f.run(22 * time.Second)
+	f.lose(1, never)
+	if f.run(fleetTTL + longestSpell/2); f.lost() == len(f.away) {
+		t.Fatal("none had a reprieve")
+	}
+	f.restart()
+	f.losesAfter(2*time.Second, len(f.away))
+}
+
 func TestLeasesThatOneNameGivesUpEndOnTime(t *testing.T) {
 	f := newSharingFleet(t, 0)
 	f.lose(2, never)

@@ -170,6 +170,18 @@ func TestKnownBugAFewHoldersThatOneReplicaTurnsAwayLoseTheirLeases(t *testing.T)
 	knownbug.Shows(t, wrong)
 }
 
+// To wait for longer would break the bound on a dead holder's lease.
+func TestKnownBugAWaveThatOutlastsASpellEndsLeases(t *testing.T) {
+	f := newFleet(t, 5, 5)
+	f.lose(1, fleetTTL+longestSpell+5*time.Second)
+	f.turnAway(3, never)
+	var wrong error
+	if f.run(fleetTTL + longestSpell + 6*time.Second); f.lost() > 0 {
+		wrong = fmt.Errorf("%d leases have ended", f.lost())
+	}
+	knownbug.Shows(t, wrong)
+}
+
 func TestReplicasThatAlwaysTurnClientsAwayHoldTimeUpForAMinute(t *testing.T) {
 	f := newFleet(t, 5, 5)
 	f.turnAway(3, never)
@@ -344,7 +356,7 @@ func TestTimeStandsStillForAMinuteAtMostFromAnyState(t *testing.T) {
 				s := &r.Timers.standstill
 				*s = standstill{opened: wrong, epoch: 1, since: wrong, stood: time.Duration(wrong), ran: -time.Duration(wrong)}
 				s.sum = s.checksum()
-				r.Timers.census = census{at: time.Duration(wrong), found: absences{true, true, int(wrong), wrong, wrong}, usual: int(wrong)}
+				r.Timers.census = census{at: time.Duration(wrong), found: absences{true, true, int(wrong), wrong, wrong, true}, usual: int(wrong)}
 			}
 			f.lose(1, never)
 			f.losesAfter(fleetTTL-fleetPeriod-tick, 0)

@@ -32,5 +32,5 @@ A reprieve is what the open spell has left, and later standstills use it up, so 
 
 - If a fleet shares a name, a hiccup that makes 100 of its leases late can delay a lock of that name by a minute. With names of their own that was already so.
 - A name that always renews unevenly passes for a wave until its usual number is learnt, in about two minutes.
-- A replica that restarts forgets its reprieves, and goes by the cohorts. If a majority restarts during one, the lease ends at once, or after one more TTL if its cohort and all as long are gone.
+- A replica that restarts forgets its reprieves, and goes by the cohorts. If a majority restarts during one, the lease ends at once. [It used to get one more TTL](../bugs/a-restart-added-a-ttl-to-a-reprieve.md) if its cohort was gone.
 - A few holders are still not waited for on one starved replica, or behind others' wave at a gateway. Nor are they if that wave has one name, or never lets up and comes from one address, whose newest handshakes go first.
