@@ -16,7 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi/nativetest"
 )
 
-// The calls fall due whatever has become of the earlier ones, and the overload outlasts most of them.
+// The calls fall due whatever has become of the earlier ones, and go on until the first 300 have ended, repeats and all.
 func TestAClientAddsLittleToAnOverload(t *testing.T) {
 	simulate(t, 9, func(t *testing.T, g *nativetest.Group) {
 		const calls = 300
@@ -24,18 +24,19 @@ func TestAClientAddsLittleToAnOverload(t *testing.T) {
 		do(t, c.Client, Add("n", 1))
 		g.Set(faults{Delay: ordinaryWait, Overload: 0.5})
 		dials, before, added := c.dials.Load(), g.Submitted(), 1
-		errs := make(chan error, calls)
-		for range calls {
+		all := calls + int(c.config.Timeout/callPause) + 1
+		errs := make(chan error, all)
+		for made := 1; made <= all; made++ {
 			go func() {
 				_, err := c.Do(t.Context(), Add("n", 1))
 				errs <- err
 			}()
 			time.Sleep(callPause)
+			if sent := int(g.Submitted() - before); made >= calls && (sent <= made || sent > made*11/10+spareRetries) || c.dials.Load() > dials {
+				t.Fatalf("%d calls were sent %d times, and made %d connections", made, sent, c.dials.Load()-dials)
+			}
 		}
-		if sent := g.Submitted() - before; sent <= calls || sent > calls*11/10+spareRetries || c.dials.Load() > dials {
-			t.Errorf("%d calls were sent %d times, and made %d connections", calls, sent, c.dials.Load()-dials)
-		}
-		for range calls {
+		for range all {
 			if err := <-errs; err == nil {
 				added++
 			} else if reason, _ := RefusalOf(err); !errors.Is(err, ErrBusy) || !errors.Is(err, ErrUnavailable) || reason != backend.ErrOverloaded {

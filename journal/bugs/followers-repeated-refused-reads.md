@@ -8,6 +8,6 @@
 
 **Fix.** After a failure, the next read begins 1 to 2 s after the last one began, then 2 to 4 s, and then 4 to 8 s, or at the refresh if that is sooner. A read that used up its 10 s has waited enough, so an outage ends no later than before.
 
-**Test.** `TestAFollowerBacksOffWhenItsReadsAreRefused` in test/controllers.
+**Test.** `TestAFollowerBacksOffWhenItsReadsAreRefused` in test/controllers. Since a refused call waits, only `TestAFollowerWithAShortTimeoutBacksOff` reaches this pause.
 
 **Cost.** After an overload, a follower may have its value up to 8 s later.

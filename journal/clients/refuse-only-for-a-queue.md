@@ -2,6 +2,8 @@
 
 2027-01-10
 
+*Since then,* [a sudden overload has no onset](../bugs/a-sudden-overload-collapsed-the-group.md), and [the queue of costly reads is timed](../bugs/costly-reads-cost-other-clients-their-locks.md).
+
 **Problem.** [The last rule](one-rule-for-overload.md) judged by the whole wait, in which a slow group and a full one look the same. It [refused calls with no queue](../bugs/calls-were-refused-with-no-queue.md), and could keep its own overload going.
 
 **How we knew.** Calm runs on separate machines had up to 18% refused, where the release before refused none. A review of the design showed both defects in a model.

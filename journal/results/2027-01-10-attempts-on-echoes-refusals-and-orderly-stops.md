@@ -49,7 +49,7 @@ The stall of 4.2 s is [a known limit](../../docs/LIMITS.md), and refused 7 to 10
 | test | as strict? |
 | --- | --- |
 | `TestAClientAddsLittleToAnOverload` | **No.** It now counts requests when the last call begins, while others still wait for their ration. Counted to the end, as before, 300 calls took 355 to 386 requests in 300 runs, against its limit of 333. So the tenth holds while new calls come, and not for the backlog. |
-| `TestFewCallsAreRepeatedSoonInAnOverload` | **No.** A call with no retry now succeeds too, and nothing checks that a spare or earned retry comes soon. [A patch](../clients/time-the-spare-retries.patch) does, and fails for a Python client that earns none. It would not notice two spare retries in place of three. |
+| `TestFewCallsAreRepeatedSoonInAnOverload` | **No.** A call with no retry now succeeds too, and nothing checks that a spare or earned retry comes soon. A patch, since applied, does, and fails for a Python client that earns none. It would not notice two spare retries in place of three. |
 | `TestAFollowerBacksOffWhenItsReadsAreRefused` | **No,** though only its words changed. The call's own pauses now fill its 7 s, and it passes with Python's follower's pause set to 0. |
 | `TestALeaseAndAPlaceInAQueueOutlastAnOverload` | Yes. It spends the retries directly. Its limits are the same. |
 | `TestAnOverloadReachesTheClientAndOtherRefusalsDoNot` | Stricter: 17 reasons and their words, for 3. It skips `timed_out` and `stopping`, and does not check that a gateway repeats those. |

@@ -22,6 +22,11 @@ import (
 // scripted plays a story against a replica that is only a script, for replies that a real one hardly ever gives.
 // Each call gets its replies in turn, and then the last again. Go's client has such tests in its own package.
 func scripted(t *testing.T, script map[string][]string, story func(*driver)) {
+	scriptedWithin(t, patience, script, func(c *driver, _ func(string) int) { story(c) })
+}
+
+// scriptedWithin gives the client a timeout, and tells the story how often each call has been made.
+func scriptedWithin(t *testing.T, timeout time.Duration, script map[string][]string, story func(_ *driver, asked func(call string) int)) {
 	for _, language := range languages[1:] {
 		t.Run(language, func(t *testing.T) {
 			t.Parallel()
@@ -44,7 +49,11 @@ func scripted(t *testing.T, script map[string][]string, story func(*driver)) {
 			}))
 			t.Cleanup(replica.Close)
 			s := &scene{T: t, group: new(group), language: language, network: &network{endpoints: []string{replica.URL}}}
-			story(s.connect("client", patience))
+			story(s.connect("client", timeout), func(call string) int {
+				mutex.Lock()
+				defer mutex.Unlock()
+				return asked[call]
+			})
 		})
 	}
 }
@@ -76,25 +85,37 @@ func TestRepliesThatCannotBeTaken(t *testing.T) {
 func TestFewCallsAreRepeatedSoonInAnOverload(t *testing.T) {
 	t.Parallel()
 	const busy, found = `503 "error":"busy"`, `200 "epoch":"1","index":"9","found":true,"key":"k","modified":"2","value":`
+	const underAWait = 1400 * time.Millisecond
+	earning := append(slices.Repeat([]string{found + `"calm"`}, 10), busy, found+`"earned"`, busy, found+`"waited"`)
 	scripted(t, map[string][]string{
-		"get": slices.Concat(slices.Repeat([]string{busy, found + `"retried"`}, 3), []string{busy, found + `"waited"`},
-			slices.Repeat([]string{found + `"calm"`}, 10), []string{busy, found + `"earned"`, busy, found + `"waited"`}),
+		"get": slices.Concat(slices.Repeat([]string{busy, found + `"retried"`}, 3), []string{busy, found + `"waited"`}, earning, earning),
 	}, func(c *driver) {
-		waits := func() {
+		timed := func(want string) time.Duration {
 			began := time.Now()
-			if c.want("get k", "waited"); time.Since(began) < 1400*time.Millisecond {
-				t.Errorf("a call with no retry to spare was repeated after %v", time.Since(began))
+			c.want("get k", want)
+			return time.Since(began)
+		}
+		waits := func() {
+			if took := timed("waited"); took < underAWait {
+				t.Errorf("a call with no retry to spare was repeated after %v", took)
 			}
 		}
-		for range 3 {
-			c.want("get k", "retried")
+		earns := func() time.Duration {
+			for range 10 {
+				c.want("get k", "calm")
+			}
+			defer waits()
+			return timed("earned")
+		}
+		// Each takes the quicker of two, since the machine may stall.
+		c.want("get k", "retried")
+		if took := min(timed("retried"), timed("retried")); took >= underAWait {
+			t.Errorf("a spare retry took %v", took)
 		}
 		waits()
-		for range 10 {
-			c.want("get k", "calm")
+		if took := min(earns(), earns()); took >= underAWait {
+			t.Errorf("an earned retry took %v", took)
 		}
-		c.want("get k", "earned")
-		waits()
 	})
 }
 
@@ -169,6 +190,21 @@ func TestPythonReportsALostLeaseThoughARenewalOutlastsIt(t *testing.T) {
 	c := s.connect("client", patience)
 	c.ask("lease 3")
 	c.hears("lost")
+}
+
+// Each read ends at once, so only the follower's own pauses hold the next back. Those are at least 1, 2, 4 and 4 s.
+func TestAFollowerWithAShortTimeoutBacksOff(t *testing.T) {
+	t.Parallel()
+	script := map[string][]string{"get": {`503 "error":"busy"`}, "watch": {`403 "error":"denied"`}}
+	scriptedWithin(t, 100*time.Millisecond, script, func(c *driver, asked func(string) int) {
+		began := time.Now()
+		c.want("follow k file", "ok")
+		time.Sleep(5 * time.Second)
+		// There are three retries to spare, and each read may have a last try.
+		if tries, took := asked("get"), time.Since(began); tries > 3+2*(3+int(took/(4*time.Second))) {
+			c.t.Errorf("it made %d tries in %v", tries, took)
+		}
+	})
 }
 
 func TestAFollowerBacksOffWhenItsReadsAreRefused(t *testing.T) {

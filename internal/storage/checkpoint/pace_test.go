@@ -9,7 +9,8 @@ import (
 type throttled struct {
 	budget, spent int
 	now, stopped  time.Duration
-	period        time.Duration
+	// longest is the longest stop, once the sweep has had 5 s to find its pace.
+	period, longest time.Duration
 }
 
 func (d *throttled) read(bytes int) {
@@ -20,6 +21,9 @@ func (d *throttled) read(bytes int) {
 		}
 		if d.spent <= d.budget {
 			return
+		}
+		if d.now > 5*time.Second {
+			d.longest = max(d.longest, d.period+period-d.now)
 		}
 		d.stopped, d.now = d.stopped+d.period+period-d.now, d.period+period
 	}
@@ -40,8 +44,8 @@ func TestSweepUsesAThrottledDiskFullyAndSeldomStopsIt(t *testing.T) {
 					p.spend(d.now, bytes, leastBytes)
 					read, lost = read+int64(bytes), d.now-began
 				}
-				if read/60 < int64(rate)*9/10 || d.stopped > time.Minute/5 {
-					t.Errorf("%d MiB/s, busy for %v, beside %d bytes: it reads %d MiB/s, and stops the disk for %v of a minute", rate>>20, busy, asked, read/60>>20, d.stopped)
+				if read/60 < int64(rate)*9/10 || d.stopped > time.Minute/5 || d.longest > 75*time.Millisecond {
+					t.Errorf("%d MiB/s, busy for %v, beside %d bytes: it reads %d MiB/s, and stops the disk for %v of a minute, and %v at once", rate>>20, busy, asked, read/60>>20, d.stopped, d.longest)
 				}
 			}
 		}
