@@ -325,6 +325,7 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [The gate runs in lanes, and its computing takes the time that is left](testing/run-the-gate-in-lanes.md) | The gate took 35 to 53 minutes on 32 cores, and mostly waited. |
 | [Cut a mirror's power at any change, and judge by true times](testing/cut-a-mirrors-power-at-any-change.md) | The mirror's seeds stopped it in good order, and imitated a power cut by appending a torn frame. |
 | [A plot aims at each rare kind of reset](testing/aim-a-plot-at-each-rare-reset.md) | Each of the gate's two sets of seeds must reach every kind of repair and reset. |
+| [Mixed seeds send every kind of write](testing/mix-every-kind-of-write-into-seeds.md) | The simulator's clients only put and got. |
 
 ## Terms
 

@@ -129,7 +129,9 @@ func stopCatching(stop chan os.Signal) {
 	defer func() { _ = recover() }()
 	var done atomic.Bool
 	go func() {
-		signal.Stop(stop)
+		for signal.Stop(stop); handlingSignal(); {
+			_, _ = unix.Poll(nil, 1)
+		}
 		done.Store(true)
 	}()
 	for began := monotonic.Now(); !done.Load() && monotonic.Now()-began < 10*tick; {
