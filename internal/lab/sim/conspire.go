@@ -18,7 +18,8 @@ type scenario struct {
 	play func(s *storm, leader *node, rest []*node)
 }
 
-// conspire runs a few scenarios that must lose nothing, and then one that may cost the epoch.
+// conspire runs a few scenarios that must lose nothing, and then usually a majority scenario, which
+// may cost the epoch.
 func (s *storm) conspire() {
 	s.calm = true
 	for range 5 {
@@ -28,13 +29,11 @@ func (s *storm) conspire() {
 		s.perform(pick(s.Group, scenarios...))
 		s.forbid(protocol.NoticeEvicted, protocol.NoticeRestarted, protocol.NoticeAnchorDamaged, protocol.NoticeAnchorLost, protocol.NoticeRecordLost)
 	}
-	last := majorityScenarios
-	if !s.chance(0.8) {
-		last = rareScenarios
+	if s.chance(0.8) {
+		s.settle()
+		s.checker.strict = false
+		s.perform(pick(s.Group, majorityScenarios...))
 	}
-	s.settle()
-	s.checker.strict = false
-	s.perform(pick(s.Group, last...))
 }
 
 func (s *storm) perform(p scenario) {

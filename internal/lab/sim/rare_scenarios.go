@@ -19,6 +19,16 @@ var rareScenarios = []scenario{
 
 var ruin = scenario{"every copy of some chunks is destroyed", ruinedChunks}
 
+// endInARareReset follows a run of plots that has lost nothing to its very end. It returns how long the group then takes to converge.
+func (g *Group) endInARareReset() time.Duration {
+	s := newStorm(g)
+	s.calm = true
+	s.settle()
+	g.checker.strict = false
+	s.perform(pick(g, rareScenarios...))
+	return s.aftermath(Plots)
+}
+
 // ruinedChunks spoils a value, and perhaps a few other passages, in every replica's checkpoints. The group must go on from the rest, and the log since.
 func ruinedChunks(s *storm, leader *node, _ []*node) {
 	put := s.put(leader, fmt.Sprintf("%s+%d", pick(s.Group, keyName(s.random.IntN(keys)), string(mixedKey(auditedKeys+s.random.IntN(mixedKeys-auditedKeys)))), len(s.clients.history)))
