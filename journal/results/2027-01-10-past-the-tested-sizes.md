@@ -10,3 +10,4 @@ These questions need separate machines, and were written down before any were st
 4. Does a power cut under 200,000 controllers still end leases?
 5. Why do gateways change their replica again and again after that power cut?
 6. What do the link's slices cost `grid` behind gateways, against `b4ced4d7`?
+7. Does a replica keep within a control group's cap at the manual's size, and what does one with too low a cap cost the rest?
