@@ -189,6 +189,21 @@ func TestEveryRefusalIsRepeatedAsItsAdviceSays(t *testing.T) {
 	}
 }
 
+func TestTheCheckOfALockIsServedWhereOnlyRenewalsAre(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, g *nativetest.Group) {
+		const ttl = 10 * time.Second
+		held, err := connect(t, g).Lock(t.Context(), "door", LockOptions{TTL: ttl})
+		if err != nil {
+			t.Fatal(err)
+		}
+		g.Set(faults{Instead: backendtest.Overloaded{Backend: g.Backend, Rule: backendtest.OnlyRenewals(backend.ErrOverloaded)}})
+		if time.Sleep(5 * ttl); held.Context().Err() != nil {
+			t.Error(context.Cause(held.Context()))
+		}
+		g.Set(faults{})
+	})
+}
+
 func TestLateCallsMakeFewConnectionsWhileHomeIsAtWork(t *testing.T) {
 	for name, test := range map[string]struct {
 		faults  faults

@@ -19,6 +19,8 @@ const (
 	// maxTxnParts bounds comparisons and operations before they are decoded, which
 	// makes a hundred bytes of two.
 	maxTxnParts = 1 << 14
+	// longestCheck bounds what is decoded to see whether it checks a lock.
+	longestCheck = 16 << 10
 )
 
 // Field numbers in Request, TxnRequest, Op and AcquireRequest. A fuzz test holds them to the
@@ -58,7 +60,7 @@ const (
 
 // Inspect decides whether a client may make a request, and whether it can skip
 // the log. The state machine decodes and judges it anyway, so here it is only
-// skimmed, which allocates nothing.
+// skimmed, which allocates nothing unless it may be the check of a lock.
 func Inspect(wrapped []byte) (backend.Request, pb.Error) {
 	if len(wrapped) > maxRequestBytes {
 		return backend.Request{}, pb.Error_ERROR_REQUEST_TOO_LARGE
@@ -78,6 +80,9 @@ func InspectRelayed(wrapped []byte) (backend.Request, pb.Error) {
 		s.code = pb.Error_ERROR_MALFORMED
 	} else if s.writes && len(wrapped) > maxRequestBytes {
 		s.code = pb.Error_ERROR_REQUEST_TOO_LARGE
+	} else if s.mayCheck && s.code == pb.Error_ERROR_NONE && size <= longestCheck {
+		request, err := pb.UnwrapRequest(wrapped)
+		s.renews = err == nil && kvapi.Renews(request)
 	}
 	return backend.Request{Wrapped: wrapped, ReadOnly: !s.writes, Renewal: s.renews, Privileged: s.restores}, s.code
 }
@@ -95,9 +100,9 @@ func InspectRevocations(wrapped []byte) (_ backend.Request, is bool) {
 type skim struct {
 	ops, parts               int
 	writes, renews, restores bool
-	// branches is set if a transaction has any operation.
-	branches bool
-	code     pb.Error
+	// branches is set if a transaction has any operation, and mayCheck if it has as few parts as the check of a lock.
+	branches, mayCheck bool
+	code               pb.Error
 }
 
 func (s *skim) request(message []byte) {
@@ -117,7 +122,7 @@ func (s *skim) request(message []byte) {
 			s.writes, s.restores = true, true
 		case requestTxn:
 			s.txn(value, 1)
-			s.renews = s.parts > 0 && s.parts <= kvapi.MostChecked && !s.branches
+			s.mayCheck = s.parts > 0 && s.parts <= kvapi.MostChecked && !s.branches
 		default:
 			s.writes = true
 			if number >= requestExpiryVotes {

@@ -117,7 +117,7 @@ func FuzzInspect(f *testing.F) {
 		if got.ReadOnly && !kvapi.ReadOnly(request) && kvapi.Validate(request) == nil {
 			t.Fatalf("took %v for a read", request)
 		}
-		if got.Renewal != kvapi.Renews(request) {
+		if got.Renewal != kvapi.Renews(request) && len(body) <= longestCheck {
 			t.Fatalf("%v goes first: %v", request, got.Renewal)
 		}
 	})
@@ -127,7 +127,15 @@ func TestTheCheckOfALockGoesFirstAsARenewalDoes(t *testing.T) {
 	key, read := []byte("door/1a-0123456789abcdef"), &pb.Op{Op: &pb.Op_Range{Range: &pb.RangeRequest{Key: []byte("a")}}}
 	long := queue.WhileHeld(key, 7)
 	long.GetTxn().Compare = slices.Repeat(long.GetTxn().Compare, 3)
-	for request, first := range map[*pb.Request]bool{queue.WhileHeld(key, 7): true, queue.Fenced(key, 7): true, queue.WhileHeld(key, 7, read): false, long: false} {
+	wide, beside := queue.Fenced(key, 7), queue.Fenced(key, 7)
+	wide.GetTxn().Compare[0].RangeEnd = []byte("z")
+	beside.GetTxn().Compare = append(beside.GetTxn().Compare, wide.GetTxn().Compare...)
+	if len(queue.WhileHeld(key, 7).GetTxn().Compare) != kvapi.MostChecked {
+		t.Fatal("that is no lock's key")
+	}
+	for request, first := range map[*pb.Request]bool{
+		queue.WhileHeld(key, 7): true, queue.Fenced(key, 7): true, queue.WhileHeld(key, 7, read): false, long: false, wide: false, beside: false,
+	} {
 		if got, _ := Inspect(pb.WrapRequest(request)); got.Renewal != first || kvapi.Renews(request) != first || !got.ReadOnly {
 			t.Errorf("%v goes first: %v", request, got.Renewal)
 		}
