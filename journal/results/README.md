@@ -114,3 +114,4 @@ Three pages sum up the runs until `ad3443f`: [the 77 promises](2027-01-07-the-77
 | 2027-01-10 | [Attempts on cold starts, and the core's changed tests](2027-01-10-attempts-on-cold-starts-and-the-changed-tests.md) | `6d16fe9c` | No loss in 19 power cuts; **five checks of the old rule for overload no longer hold,** and one part of the new had no test |
 | 2027-01-10 | [Past the tested sizes](2027-01-10-past-the-tested-sizes.md) | `4f50cfb5` and later | No wrong answer in an hour of faults at 2 GB; **one replica never healed** |
 | 2027-01-10 | [A group on a starved core](2027-01-10-a-group-on-a-starved-core.md) | `611797b9` | Starved groups keep changing their leader; **the stall of 112 s is not explained** |
+| 2027-01-10 | [A second look at the fragile tests](2027-01-10-a-second-look-at-fragile-tests.md) | `765b51bf` | Why each was unsteady or loosened, and which are still weaker |
