@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -13,9 +14,10 @@ import (
 const (
 	// Small steps keep the links evenly busy.
 	stepsPerLane, spreadBytes = 4, 256 << 10
-	// One more step may be in flight after a large one took under quickStep, and one fewer after any took over slowStep.
-	largeStep           = spreadBytes / 2
-	quickStep, slowStep = 1500 * time.Millisecond, 2200 * time.Millisecond
+	// What a step takes beyond the quickest large one is a queue on the replicas' links, in which their heartbeats wait too.
+	// One more step may be in flight after a large one met under shortQueue, and one fewer after any met over longQueue.
+	largeStep             = spreadBytes / 2
+	shortQueue, longQueue = 350 * time.Millisecond, 700 * time.Millisecond
 	// laneTimeout is far below the time in which a group gives a restore up.
 	laneTimeout = 5 * time.Second
 	mostBreaks  = 6
@@ -25,8 +27,8 @@ const (
 
 // Spread returns an Ask for a restore whose pages have each key once, as those of [Verified.Final] do, so that their order is free.
 // It may answer a page before the group has, and give its error to a later request. Any other request waits for all pages.
-// Each lane reaches one replica. A page that a lane fails to carry is asked of the group, and the lane rests, each time for twice
-// as long. An election breaks every lane at once, so none is given up for good.
+// Each lane reaches one replica. A page that a lane fails to carry is asked of the group, and the lane rests, twice as long
+// each time until it has carried one. An election breaks every lane at once, so none is given up for good.
 func Spread(group Ask, lanes []Ask) Ask {
 	s := &spreader{group: group, last: carried{size: firstStepBytes, took: stepTime}, width: 1, done: make(chan carried, stepsPerLane*len(lanes)+1)}
 	for _, ask := range lanes {
@@ -43,7 +45,9 @@ type spreader struct {
 	done            chan carried
 	// last is the latest page of some size that arrived at its first try.
 	last carried
-	err  error
+	// quickest is zero, or the least time that a large step has taken.
+	quickest time.Duration
+	err      error
 }
 
 type lane struct {
@@ -144,9 +148,14 @@ func (s *spreader) await(room func() bool) {
 			l.breaks = min(l.breaks+1, mostBreaks)
 			l.restsUntil = time.Now().Add(laneTimeout << l.breaks)
 		}
-		if c.took > slowStep {
+		if c.size >= largeStep && !c.broken {
+			if s.quickest = min(cmp.Or(s.quickest, c.took), c.took); c.lane != nil {
+				c.lane.breaks = 0
+			}
+		}
+		if c.took > s.quickest+longQueue {
 			s.width--
-		} else if c.took < quickStep && c.size >= largeStep {
+		} else if c.took < s.quickest+shortQueue && c.size >= largeStep {
 			s.width++
 		}
 		s.width = max(min(s.width, stepsPerLane*len(s.usable())), 1)

@@ -34,11 +34,13 @@ func (l *link) carry(ctx context.Context, size int) error {
 }
 
 func TestASpreadRestoreFillsEveryLinkAndOutlastsDeadReplicas(t *testing.T) {
-	const megabit, pages, keysPerPage = 125_000, 300, 10
+	const megabit, usualPages, keysPerPage = 125_000, 300, 10
 	for name, c := range map[string]struct {
 		own, dead, refused int
 		// No replica answers for a while in an election. A lagging one holds the first page for ever.
 		election, lagging bool
+		// elections makes one last for 6 s in every 20, throughout a longer restore.
+		elections bool
 		// within is in times the state's time on the slower of the two kinds of link.
 		within float64
 	}{
@@ -47,10 +49,15 @@ func TestASpreadRestoreFillsEveryLinkAndOutlastsDeadReplicas(t *testing.T) {
 		"a thin own link": {own: 2 * megabit, within: 1.3},
 		"a slow own link": {own: 10 * megabit, within: 1.3},
 		"an election":     {own: 1000 * megabit, election: true, within: 2},
+		"many elections":  {own: 1000 * megabit, elections: true, within: 5},
 		"a lagging home":  {own: 1000 * megabit, lagging: true, within: 1.6},
-		"a refused page":  {own: 1000 * megabit, refused: pages * keysPerPage},
+		"a refused page":  {own: 1000 * megabit, refused: usualPages * keysPerPage},
 	} {
 		synctest.Test(t, func(t *testing.T) {
+			pages := usualPages
+			if c.elections {
+				pages *= 8
+			}
 			var mutex sync.Mutex
 			own, staged, record, lastStep := &link{speed: c.own}, map[string]bool{}, new(pb.Restore), time.Now()
 			var lanes []Ask
@@ -68,6 +75,9 @@ func TestASpreadRestoreFillsEveryLinkAndOutlastsDeadReplicas(t *testing.T) {
 					}
 					if left := time.Until(elected); c.election && left < 7*time.Second {
 						time.Sleep(left)
+					}
+					if phase := (time.Since(elected) + 20*time.Second) % (20 * time.Second); c.elections && phase < 6*time.Second {
+						time.Sleep(6*time.Second - phase)
 					}
 					time.Sleep(30 * time.Millisecond)
 					if ctx.Err() != nil || own.carry(ctx, request.SizeVT()) != nil || toPeers.carry(ctx, 8*request.SizeVT()) != nil {
