@@ -29,4 +29,13 @@ These are thousands of calls a second that were answered within 300 ms. Nine rep
 
 **Cost.** A group that slows down with no stall, until 500 ms of calls queue and a third are refused, says `too many requests` about a second sooner.
 
-**What is left.** Calls are still copied for the first second, and from about 210,000 offered the rig may not recover. We did not try the spells on separate machines with this rule.
+**It is only partly mended.** We then ran the comparison's own command, in which each run offers three times the peak that it has just found. The two took turns.
+
+| | offered, thousands a second | served within 300 ms, of the peak |
+| --- | --- | --- |
+| `b4ced4d7` | 177; 214; 206 | 77; 78; 83% |
+| now | 230; 245; 203 | **16; 5; 1%** |
+
+The first two offered more than `b4ced4d7` has ever been seen to bear, but the third did not. Earlier builds of this rule, under that command, served 94% at 170,000 and none at 218,000; with final at a surge, 65 and 57% at 204,000.
+Calls are still copied for the first second, and at over 200,000 the rig's generator and network may not recover from that. We never traced `b4ced4d7`. It lets a call's age take room from the first call on, which may be why its storm is smaller.
+`TestKnownBugAHopelessOverloadOutlastsItsLoad` shows such a storm in the model. We did not try the spells on separate machines with this rule.

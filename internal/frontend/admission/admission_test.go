@@ -252,6 +252,8 @@ func damaged(number func() int) *Controller {
 	g := gauge{span(), span(), span(), span(), span(), 0, span(), span(), span(), share() * maxCalls, share() * maxCalls, ages{}, number(), number(), number()%2 == 0, false}
 	g.ages[uint(number())%uint(len(g.ages))] = uint32(number())
 	c := &Controller{g, number(), share() / 2, number(), 0}
-	c.steady, c.stale = c.stood, c.refused
+	own := rand.New(rand.NewPCG(uint64(c.room), uint64(c.stood))) // which leaves the scenes' other draws as they are
+	drawn := func() int { return []int{0, -1, math.MaxInt, math.MinInt, own.Int()}[own.IntN(5)] }
+	c.steady, c.stale, c.idle = time.Duration(drawn()), drawn(), own.IntN(2) == 0
 	return c
 }
