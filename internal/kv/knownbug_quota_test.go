@@ -16,7 +16,7 @@ func TestKnownBugLongKeysOnALeaseTakeFarMoreThanTheQuotaCounts(t *testing.T) {
 		g.apply(batchOf(&pb.PutRequest{Key: fmt.Appendf(nil, "%04096d", i), Lease: lockLease}))
 	}
 	var wrong error
-	if size, charged := int64(g[0].tx.store.Size()), g[0].tx.meta.charged(); g[0].totals().Keys < 500 {
+	if size, charged := g[0].tx.store.Size(), g[0].tx.meta.charged(); g[0].totals().Keys < 500 {
 		t.Fatal(g[0].totals())
 	} else if size > 3*charged {
 		wrong = fmt.Errorf("the state has %d bytes, and the quota counts %d", size, charged)

@@ -80,7 +80,8 @@ func InspectRelayed(wrapped []byte) (backend.Request, pb.Error) {
 		s.code = pb.Error_ERROR_MALFORMED
 	} else if s.writes && len(wrapped) > maxRequestBytes {
 		s.code = pb.Error_ERROR_REQUEST_TOO_LARGE
-	} else if s.mayCheck && s.code == pb.Error_ERROR_NONE && size <= longestCheck {
+	}
+	if s.mayCheck && s.code == pb.Error_ERROR_NONE && size <= longestCheck {
 		request, err := pb.UnwrapRequest(wrapped)
 		s.renews = err == nil && kvapi.Renews(request)
 	}
