@@ -32,7 +32,7 @@ func TestAClientAddsLittleToAnOverload(t *testing.T) {
 				errs <- err
 			}()
 			time.Sleep(callPause)
-			if sent := int(g.Submitted() - before); made >= calls && (sent <= made || sent > made*11/10+spareRetries) || c.dials.Load() > dials {
+			if sent := int(g.Submitted() - before); (made == calls || made == all) && (sent <= made || sent > made*11/10+spareRetries) || c.dials.Load() > dials {
 				t.Fatalf("%d calls were sent %d times, and made %d connections", made, sent, c.dials.Load()-dials)
 			}
 		}

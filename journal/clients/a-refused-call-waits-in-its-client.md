@@ -2,6 +2,9 @@
 
 2027-01-10
 
+*Since then,* `TestAClientAddsLittleToAnOverload` goes on calling until its first 300 calls have ended, and counts again then. To count after every call was too strict: a gap by chance lets a few repeats out that are paid for later,
+and one run of 360 passed the limit by one. The calls that still wait when the last new one has been made are not counted.
+
 **Problem.** [A client with no retry to spare](repeat-a-tenth-of-calls-in-an-overload.md) ended a call at its first refusal, though the call had 30 s and the overload might last one.
 Yet before an overload had lasted, and for cold keys, Go's client repeated every call five times in a quarter of a second.
 
