@@ -10,7 +10,7 @@ the sockets fell up to 1.7 s behind, and every call there was copied. That can f
 **Fix.** That patience is for what a stall has left, which passes. So if refusals are half as many as answers, and nothing has stalled for 2 s, they are final at once, and the room is cut to a queue of 50 ms.
 An idle replica has not stalled. Four tests have their earlier limits back: a queue that all expires is cut within a second, as calls that time out now count towards it; what a long stall has left is final in 0.4 s; and an overload ends 0.4 s sooner.
 
-These are thousands of calls a second that were answered within 300 ms. Nine replicas had a core each, with the flags of that comparison but a fixed `--rate`. Each row's runs took turns on one quiet machine.
+These are thousands of calls a second that were answered within 300 ms. Nine replicas had a core each, with the flags of that comparison but a fixed `--rate`. Each row's runs took turns on one quiet machine, and [a patch](../clients/trials-on-the-onset.patch) has the trials.
 
 | offered | `b4ced4d7` | before | final at once | and the room is cut | others |
 | --- | --- | --- | --- | --- | --- |
