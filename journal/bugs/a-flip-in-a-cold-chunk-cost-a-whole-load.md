@@ -13,7 +13,8 @@ With the tester's script at 1 GB, on disks of 40 MiB/s, writes stopped only for 
 
 **What is left.** Damage that parity cannot mend, such as two flips far apart in one MiB, still costs the load: `TestKnownBugAColdChunkThatParityCannotMendCostsALoadOfTheWholeState`.
 Two more runs with 150 flips, each after an earlier power cut, ended with a get that was not answered. We have the logs of one. Its anchors stayed damaged for over the 5 s that a repair may take, so they counted as lost, and the replicas were out for up to 29 s.
-We did not find out why that repair was slow, or why the get failed.
+We did not find out why that repair was slow, or why the get failed. A chunk that parity has mended does reach the disk again.
+A last series, of one flip and then twice 150, stopped writes for 5.2 s, 3.0 s, and from 14.6 to 29.0 s. Anchors were lost in both of its later rounds, and one replica reloaded. So of six rounds with 150 flips, three had no stall beyond the start.
 
 **Test.** `TestAFlipInAColdChunkCostsNoLoadOfTheWholeState`.
 
