@@ -58,3 +58,24 @@ The two slow rows began with the leases of the run before, so they do not show w
 | --- | --- | --- |
 | p50, ms | 66; 60; 59 | 61; 59; 58 |
 | p99, ms | 121; 94; 92 | 108; 85; 82 |
+
+## A takeover of 2 GB
+
+The mirror of that hour was restored into a new reserve of nine. One replica was killed after about 100 s and the leader after 200, each for 30 s.
+
+| try | outcome |
+| --- | --- |
+| `fd824d70`, with 60,000 controllers knocking until their generator gave up, 75 s in | [Crawled at 1.8 MB/s](../bugs/a-restore-gave-up-its-lanes-one-election-at-a-time.md), and was stopped after 15 minutes. |
+| with that mended, and nobody knocking | [Failed after the first kill.](../bugs/an-election-ended-a-takeover.md) |
+| with both mended, and nobody knocking | Ended well in 411 s, with 7.9 million keys, through 65 changes of leader. |
+
+No restore has ended beside a fleet that knocked throughout.
+
+## A cap on memory
+
+`fd824d70` had a state of 2.5 GB, and served `grid` at 50,000 ops/s behind gateways for 240 s. Eight replicas had a control group's cap of 4,100 MiB, which is about the manual's size and includes their page cache. They took up to 3,818 MiB, and none was killed.
+The ninth had 2,000 MiB. It stood still at its cap, was not killed, and **logged nothing.** No request failed, and the p99 was 118 ms.
+
+## Not tried
+
+A backup, a mirror and a restore of 20 GB. These machines' disks have 32 GiB.

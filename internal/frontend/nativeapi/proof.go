@@ -21,8 +21,8 @@ var (
 	errWentBack = errors.New("the group may have gone back from a state that this client has seen")
 	errUnjudged = errors.New("the client's seal could not be checked in time")
 
-	// emptyRead is allowed to every client.
-	emptyRead = pb.WrapRequest(&pb.Request{Op: &pb.Request_Epochs{Epochs: &pb.EpochsRequest{After: math.MaxUint64}}})
+	// emptyRead is allowed to every client, and at a reserve that awaits its restore. Only its seal is used.
+	emptyRead = pb.WrapRequest(&pb.Request{ForReserve: new(pb.ForReserve), Op: &pb.Request_Epochs{Epochs: &pb.EpochsRequest{After: math.MaxUint64}}})
 )
 
 // Judge presents a client's seals, the newest first, and fails if replies that came with a later seal must not be sent.
