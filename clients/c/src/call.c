@@ -164,6 +164,7 @@ static int on_connected(void *arg, char *remote, char *local, int remote_port, i
     attempt->sent = true;
     attempt->local_port = local_port;
     attempt->heard = attempt->asked = khi_now();
+    khi_note_handshake(call, attempt->asked);
     return CURL_PREREQFUNC_OK;
 }
 
@@ -224,6 +225,7 @@ static size_t on_received(char *bytes, size_t one, size_t size, void *arg) {
     attempt->heard = khi_now();
     attempt->answered = attempt->answered ? attempt->answered : attempt->heard;
     attempt->status = status;
+    attempt->doubted = false;
     return size;
 }
 
@@ -274,6 +276,8 @@ static bool send_body(struct call *call, const char *body) {
     ok = ok && SET(WRITEFUNCTION, on_received) && SET(WRITEDATA, (void *)call);
     ok = ok && SET(HEADERFUNCTION, on_header) && SET(HEADERDATA, (void *)attempt);
     ok = ok && SET(ERRORBUFFER, attempt->trouble) && SET(PRIVATE, (void *)call);
+    if (ok && call->yields && SET(SSL_CTX_DATA, (void *)call)) /* Some builds of libcurl lack this. */
+        ok = SET(SSL_CTX_FUNCTION, khi_yield);
 #undef SET
     return ok && curl_multi_add_handle(client->transfers, attempt->transfer) == CURLM_OK;
 }
@@ -320,6 +324,19 @@ static bool declined(const cJSON *reply) {
 
 static int64_t asked_wait(const struct call *call) { return (int64_t)khi_number(call->request, "wait_ms"); }
 
+/* An answer shows that a silence was the replica's, unless it comes late from that one, or the link is full. The
+ * watches there should then not wait for their next heartbeat. */
+static void blame_the_silent(const struct call *answered) {
+    bool full = khi_link_grace(answered->client, khi_now()) > 0;
+    for (struct call *other = answered->client->calls; other; other = other->next) {
+        struct attempt *attempt = &other->attempt;
+        bool excused = full || (answered->overdue && attempt->endpoint == answered->attempt.endpoint);
+        if (attempt->doubted && attempt->transfer && !attempt->paused && !excused)
+            fail_attempt(other, LOST, "a call has timed out");
+        attempt->doubted = false;
+    }
+}
+
 /* A reply is judged by its error, since no checksum covers its status. */
 static void take_reply(struct call *call) {
     kh_client *client = call->client;
@@ -349,6 +366,7 @@ static void take_reply(struct call *call) {
         fail_attempt(call, LOST, message);
         return;
     }
+    blame_the_silent(call);
     if (call->overdue) /* It has answered after all, and its connection is open. */
         client->home = call->attempt.endpoint;
     khi_forgive(call, false);
@@ -383,7 +401,8 @@ static void finish_attempt(struct call *call, CURLcode code) {
     bool none_left = code == CURLE_COULDNT_CONNECT && call->attempt.passed_over && !call->attempt.sent;
     if (none_left)
         khi_forgive(call, true);
-    if (none_left || call->attempt.misled) /* It has not failed, and begins again. */
+    /* These have not failed, and begin again. */
+    if (none_left || call->attempt.misled || call->attempt.handshake.step == YIELDED)
         end_attempt(call);
     else if (code != CURLE_OK)
         fail_attempt(call, khi_explain(call, code), call->attempt.trouble);
@@ -408,19 +427,20 @@ static bool silent_too_long(const struct call *call, int64_t now) {
         return false; /* It cannot go elsewhere, so it may as well wait. */
     if (attempt->paused)
         return false;
+    int64_t quiet = now - attempt->heard;
     /* Lines that have yet to be taken may have made it current. */
     if (attempt->current || attempt->taken < attempt->lines_end)
-        now -= call->kind == STREAM ? call->client->heartbeat - BEAT_MS : 0;
+        quiet -= call->kind == STREAM ? call->client->heartbeat - BEAT_MS : 0;
     if (attempt->quiet_lines >= QUIET_LINES) /* Lines now come on time, however slow the path. */
-        return now - attempt->heard >= STREAM_PATIENCE_MS;
+        return quiet >= khi_with_grace(call, STREAM_PATIENCE_MS, now);
     int64_t at_first = call->kind == STREAM  ? STREAM_PATIENCE_MS
                        : call->kind == PROBE ? PROBE_PATIENCE_MS
                                              : PATIENCE_MS;
     int64_t apart = attempt->sent ? asked_wait(call) : time_to_look_up(attempt);
-    return now - attempt->heard >= khi_patience(call, at_first + attempt->length / SLOWEST_LINK) + apart;
+    int64_t patience = khi_patience(call, at_first + attempt->length / SLOWEST_LINK);
+    return quiet >= khi_with_grace(call, patience, now) + apart;
 }
 
-/* The watches that have heard nothing from that replica meanwhile should not wait for their next heartbeat. */
 static void meet_silence(struct call *call, int64_t now) {
     size_t endpoint = call->attempt.endpoint;
     int64_t since = call->attempt.began;
@@ -432,10 +452,8 @@ static void meet_silence(struct call *call, int64_t now) {
         fail_attempt(call, SILENT, "timed out");
     }
     for (struct call *other = call->client->calls; call->kind != STREAM && other; other = other->next) {
-        const struct attempt *attempt = &other->attempt;
-        if (attempt->transfer && attempt->current && !attempt->paused && attempt->endpoint == endpoint &&
-            attempt->heard < since)
-            fail_attempt(other, LOST, "a call has timed out");
+        struct attempt *attempt = &other->attempt;
+        attempt->doubted |= attempt->current && attempt->endpoint == endpoint && attempt->heard < since;
     }
 }
 
@@ -471,8 +489,10 @@ void khi_drive_calls(kh_client *client, int wait_ms) {
     }
 
     for (struct call *call = client->calls; call; call = call->next) {
-        if (call->attempt.transfer)
+        if (call->attempt.transfer) {
+            khi_note_handshake(call, now);
             khi_note_departures(call, now);
+        }
         if (call->attempt.transfer && silent_too_long(call, now))
             khi_note_arrivals(call, now);
         if (call->attempt.transfer && (now >= call->deadline || silent_too_long(call, now)))

@@ -130,7 +130,7 @@ char *khi_absolute(const char *path) {
 
 static bool configure(kh_client *client, const kh_config *config, char *error) {
     client->timeout = config->timeout_ms > 0 ? config->timeout_ms : DEFAULT_TIMEOUT_MS;
-    client->last_wait = KH_FOREVER;
+    client->last_wait = client->quickest_connect = client->quickest_handshake = KH_FOREVER;
     client->heartbeat = config->heartbeat_ms ? config->heartbeat_ms : DEFAULT_HEARTBEAT_MS;
     if (client->heartbeat < BEAT_MS || client->heartbeat > LONGEST_HEARTBEAT_MS) {
         snprintf(error, KH_ERROR_SIZE, "heartbeat_ms must be from 500 to 60,000");

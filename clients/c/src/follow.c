@@ -29,7 +29,8 @@ struct sighting {
 };
 
 struct kh_follower {
-    struct task task; /* Its call is the read, and then perhaps one for the epochs. */
+    struct task task;   /* Its call is the read, and then perhaps one for the epochs. */
+    struct call second; /* goes round the replicas while the read is overdue */
     kh_follow_options options;
     char *key, *file;
     kh_watcher *watcher;
@@ -210,10 +211,11 @@ static void take_reply(kh_follower *follower, struct call *call) {
         int64_t half = 500 << follower->failures;
         follower->read_at = khi_min(follower->read_at, follower->began + half + rand_r(&client->seed) % half);
     }
-    khi_clear(call);
+    khi_clear(&follower->task.call);
+    khi_clear(&follower->second);
     if (needs_epochs) {
         cJSON *request = khi_with_number(cJSON_CreateObject(), "after", follower->seen.stamp.epoch);
-        khi_start(call, client, "epochs", request, HARMLESS, client->timeout);
+        khi_start(&follower->task.call, client, "epochs", request, HARMLESS, client->timeout);
     }
 }
 
@@ -228,18 +230,33 @@ static void save_if_due(kh_follower *follower) {
     follower->rest_until = khi_now() + REST_MS;
 }
 
+static void start_read(kh_follower *follower, struct call *call, int64_t timeout) {
+    cJSON *request = khi_with_text(cJSON_CreateObject(), "key", follower->key);
+    khi_start(call, follower->task.client, "get", request, HARMLESS, timeout);
+}
+
+static void read_elsewhere(struct task *task) {
+    kh_follower *follower = (kh_follower *)task;
+    if (task->call.state == RUNNING && task->call.overdue && follower->second.state == IDLE) {
+        start_read(follower, &follower->second, task->call.deadline - khi_now());
+        follower->second.yields = true;
+    }
+}
+
 static void follow(struct task *task) {
     kh_follower *follower = (kh_follower *)task;
     kh_client *client = task->client;
-    if (task->call.state == ENDED)
+    if (follower->second.state == ENDED && (task->call.state != ENDED || task->call.outcome.status != KH_OK))
+        take_reply(follower, &follower->second);
+    else if (task->call.state == ENDED)
         take_reply(follower, &task->call);
     save_if_due(follower);
     if (task->closed || task->call.state != IDLE || khi_now() < follower->read_at)
         return;
     follower->began = khi_now();
     follower->read_at = follower->began + follower->options.refresh_ms;
-    cJSON *request = khi_with_text(cJSON_CreateObject(), "key", follower->key);
-    khi_start(&task->call, client, "get", request, HARMLESS, client->timeout);
+    start_read(follower, &task->call, client->timeout);
+    task->call.stays = true;
     kh_watch_options options = {.on_change = on_news, .arg = follower, .after = follower->watch_after};
     if (!follower->watcher)
         follower->watcher = kh_watch(client, follower->key, &options);
@@ -247,6 +264,7 @@ static void follow(struct task *task) {
 
 static void clear(struct task *task) {
     kh_follower *follower = (kh_follower *)task;
+    khi_clear(&follower->second);
     kh_entry_free(&follower->seen.entry);
     free(follower->key);
     free(follower->file);
@@ -268,6 +286,7 @@ kh_follower *kh_follow(kh_client *client, const char *key, const kh_follow_optio
     }
     if (file)
         load(follower);
+    follower->task.work = read_elsewhere;
     follower->task.report = follow;
     return follower;
 }

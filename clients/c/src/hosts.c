@@ -39,8 +39,11 @@ curl_socket_t khi_open_socket(void *arg, curlsocktype purpose, struct curl_socka
            to->addrlen < sizeof address ? to->addrlen : sizeof address);
     inet_ntop(to->family, to->family == AF_INET ? (void *)&address.four.sin_addr : (void *)&address.six.sin6_addr, host,
               sizeof host);
-    if (khi_may_use(call, host))
-        return socket(to->family, to->socktype, to->protocol);
+    if (khi_may_use(call, host)) {
+        curl_socket_t opened = socket(to->family, to->socktype, to->protocol);
+        khi_begin_handshake(call, opened);
+        return opened;
+    }
     call->attempt.passed_over = true;
     return CURL_SOCKET_BAD;
 }

@@ -6,6 +6,7 @@
  *   endpoints.c  their list, and the one group that it stands for
  *   roster.c   the addresses that it learns, and which endpoint is next
  *   hosts.c    which of a name's addresses is next
+ *   handshakes.c  how much longer a connection is kept while the link is full
  *   tls.c      the client's files, and what a failed handshake means
  *   process.c  what a fork leaves to the child
  *   json.c     the API's numbers and bytes
@@ -57,6 +58,13 @@ struct shunned {
     char url[128], host[HOST_SIZE];
 };
 
+/* Of a new connection with TLS. */
+struct handshake {
+    enum { NO_HANDSHAKE, CONNECTING, SECURING, SECURED, YIELDED } step;
+    int socket;
+    int64_t looked, took, grace;
+};
+
 /* One copy of a request, to one replica. Times are those of khi_now. */
 struct attempt {
     CURL *transfer; /* NULL once it has ended */
@@ -65,6 +73,7 @@ struct attempt {
     char host[HOST_SIZE]; /* the endpoint's IP address, once that is known */
     bool passed_over;     /* a shunned one */
     bool misled;          /* onto an old connection to a shunned one */
+    struct handshake handshake;
     kh_stamp seen;
     char tie[17]; /* by which a reply names the request */
     bool sent;
@@ -79,6 +88,7 @@ struct attempt {
     bool paused;      /* until the watch has taken more */
     uint64_t lines;
     uint64_t quiet_lines; /* which had no news */
+    bool doubted;         /* A call has found its replica silent, and it has heard nothing since that began. */
     bool current;         /* It has had a heartbeat, and from then on hears less. */
     char trouble[CURL_ERROR_SIZE];
 };
@@ -95,6 +105,7 @@ struct call {
     bool connects_anew;
     /* A call that stays is only marked overdue where another would move on. Its owner then starts a second. */
     bool stays, overdue;
+    bool yields; /* On a full link, such a second waits once for the first, before it makes a handshake. */
     size_t failures, silences;
     size_t pauses, waits;    /* at a replica that was CROWDED; and in an overload, with no retry to spare */
     enum failure failure;    /* the latest */
@@ -149,7 +160,9 @@ struct kh_client {
     size_t silences;        /* attempts that have timed out since the last answer */
     size_t owed_answers;    /* for the calls that it has repeated in an overload */
     int64_t usual_wait, last_wait;
-    struct census *census; /* while one is under way */
+    int64_t quickest_connect, quickest_handshake;
+    int64_t grace, grace_until; /* from the latest handshake */
+    struct census *census;      /* while one is under way */
     char *ca, *cert, *key, *producer;
     struct producer *producers;
     int64_t timeout, heartbeat;
@@ -251,6 +264,18 @@ bool khi_may_use(struct call *call, const char *host);
 void khi_shun(const struct call *call);
 /* Ends the shunning of the attempt's address, or of all that its endpoint has. */
 void khi_forgive(const struct call *call, bool all);
+
+/* handshakes.c */
+
+void khi_begin_handshake(struct call *call, int socket);
+/* Times the attempt's handshake, if one is under way. It is for every turn. */
+void khi_note_handshake(struct call *call, int64_t now);
+/* For CURLOPT_SSL_CTX_FUNCTION, with a call that yields. libcurl calls it once TCP has connected. */
+CURLcode khi_yield(CURL *transfer, void *context, void *arg);
+/* What the latest handshake has earned. It is zero unless the link is full. */
+int64_t khi_link_grace(const kh_client *client, int64_t now);
+/* Lengthens an attempt's patience by its grace. */
+int64_t khi_with_grace(const struct call *call, int64_t patience, int64_t now);
 
 /* tls.c */
 

@@ -99,8 +99,10 @@ static void renew(struct task *task) {
         start_renewal(lease, first);
         first->stays = true;
     }
-    if (first->overdue && second->state == IDLE)
+    if (first->overdue && second->state == IDLE) {
         start_renewal(lease, second);
+        second->yields = true;
+    }
     watch_key(lease);
 }
 

@@ -17,7 +17,7 @@ from ._background import Inheritable, call_back, event_like, log, now, start, wa
 from ._epochs import change_since
 from ._errors import Error, Unavailable
 from ._roster import replace_file
-from ._transport import Transport
+from ._transport import LateAnswer, Transport
 from ._values import Json, Stamp, bytes_field, bytes_of, stamp_of, to_bytes
 from ._watch import watch
 
@@ -156,7 +156,7 @@ class Follower(Inheritable):
             self._due.clear()
             began, pause = now(), self._refresh
             try:
-                reply, sent = self._transport.timed_call("get", self._span, self._transport.timeout)
+                reply, sent = self._transport.timed_call("get", self._span, self._transport.timeout, late=LateAnswer())
                 if not self._open:
                     return
                 seen, failures = self._take(reply, sent), 0

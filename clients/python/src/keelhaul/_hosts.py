@@ -4,6 +4,8 @@ import itertools
 import socket
 from http.client import HTTPConnection
 
+from ._background import now
+
 
 class Hosts:
     """Stays with one address of each endpoint until the client leaves that. Next is the one that failed longest ago.
@@ -20,15 +22,17 @@ class Hosts:
         if address := self._latest.get(endpoint):
             self._failed[endpoint][address] = next(self._count)
 
-    def connect(self, endpoint: str, host: str, port: int, patience: float | None) -> socket.socket:
+    def connect(self, endpoint: str, host: str, port: int, patience: float | None) -> tuple[socket.socket, float]:
+        """Return a socket, and when it began to connect."""
         found = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)
         before = self._failed.get(endpoint, {})
         failed = self._failed[endpoint] = {str(one[4][0]): before.get(str(one[4][0]), 0) for one in found}
         trouble = OSError(f"{host} has no address")
         for family, kind, protocol, _, address in sorted(found, key=lambda one: failed[str(one[4][0])]):
             self._latest[endpoint] = str(address[0])
+            began = now()
             try:
-                return _connected(socket.socket(family, kind, protocol), address, patience)
+                return _connected(socket.socket(family, kind, protocol), address, patience), began
             except OSError as error:
                 failed[str(address[0])], trouble = next(self._count), error
         raise trouble
@@ -51,4 +55,4 @@ class Connection(HTTPConnection):
         self._endpoint, self._hosts = endpoint, hosts
 
     def connect(self) -> None:
-        self.sock = self._hosts.connect(self._endpoint, self.host, self.port, self.timeout)
+        self.sock, self._began = self._hosts.connect(self._endpoint, self.host, self.port, self.timeout)

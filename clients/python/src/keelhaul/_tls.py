@@ -8,7 +8,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, NoReturn, TypeVar
 
-from ._background import no_fork
+from ._background import no_fork, now
+from ._handshakes import Handshakes, Yielded
 from ._hosts import Connection, Hosts
 from ._route import ShutOut
 
@@ -52,6 +53,7 @@ class _SteppingSocket(ssl.SSLSocket):
     """Never waits inside OpenSSL. Between its steps, the program may fork with none of OpenSSL's locks taken."""
 
     _patience: float | None = None
+    overtime: Callable[[], float] | None = None  # asked for more seconds when a silence has used up its timeout
 
     def settimeout(self, value: float | None) -> None:
         self._patience = value
@@ -81,28 +83,39 @@ class _SteppingSocket(ssl.SSLSocket):
                 awaited = selectors.EVENT_WRITE
             with _Selector() as selector:
                 selector.register(self, awaited)
-                if not selector.select(self._patience):
+                if not selector.select(self._patience) and not (self.overtime and selector.select(self.overtime())):
                     raise TimeoutError("timed out")
 
 
 class SecureConnection(Connection):
-    sock: ssl.SSLSocket
+    sock: _SteppingSocket
+    yields = False
 
-    def __init__(self, address: str, patience: float, hosts: Hosts, context: ssl.SSLContext) -> None:
+    def __init__(
+        self, address: str, patience: float, hosts: Hosts, context: ssl.SSLContext, handshakes: Handshakes
+    ) -> None:
         super().__init__(address, patience, hosts)
-        self._context = context
+        self._context, self._handshakes, self._patience = context, handshakes, patience
 
     def connect(self) -> None:
         super().connect()
         try:
+            if self._earn_grace(whole=False) and self.yields:
+                raise Yielded
             with no_fork():
-                self.sock = self._context.wrap_socket(
+                self.sock = self._context.wrap_socket(  # type: ignore[assignment]
                     self.sock, server_hostname=self.host, do_handshake_on_connect=False
                 )
             self.sock.do_handshake()
+            self._earn_grace(whole=True)
         except BaseException:
             self.close()
             raise
+
+    def _earn_grace(self, *, whole: bool) -> float:
+        grace = self._handshakes.note(now() - self._began, whole=whole)
+        self.sock.settimeout(max(self._patience, grace))
+        return grace
 
 
 def _no_passphrase() -> NoReturn:

@@ -25,6 +25,7 @@ from ._background import Inheritable, event_like, mind_this_threads_end, now, st
 from ._departures import Departure, TimelyResponse, drop_unsent
 from ._endpoints import Answer, Census, addresses_of, group_of
 from ._errors import Refused, Unavailable, UnknownOutcome
+from ._handshakes import Handshakes, Yielded
 from ._hosts import Connection, Hosts
 from ._roster import Roster
 from ._route import TROUBLES, Busy, Crowded, Damaged, Declined, Overdue, Pace, Route, ShutOut
@@ -76,9 +77,21 @@ class Request:
 class LateAnswer:
     """Keeps a call's attempts open when it moves on. A path that has slowed down may leave no time to connect anew."""
 
-    def __init__(self, take: Callable[[float], object]) -> None:
+    def __init__(self, take: Callable[[float], object] = lambda began: None) -> None:
         self.take = take  # gets when the attempt began, as soon as it has succeeded
         self.answer: tuple[Json, float] | None = None
+        self.kept = 0
+        self.ended = threading.Event()  # set once one that was kept has ended
+        self._awaited = False
+
+    @property
+    def has_priority(self) -> bool:
+        """On a full link, a call waits once for what it has kept, before it makes a handshake."""
+        return self.kept > 0 and not self._awaited and not self.ended.is_set()
+
+    def await_end(self, seconds: float) -> None:
+        self._awaited = True
+        wait(self.ended, seconds)
 
 
 class Transport(Inheritable):
@@ -100,11 +113,13 @@ class Transport(Inheritable):
         self.heartbeat = heartbeat
         # The watches that are current, each with its replica and the time of its last line.
         self.listening: dict[socket.socket, tuple[str, float]] = {}
+        self._silent: dict[str, float] = {}  # since when, for the replicas that calls have left since the last answer
         group = group_of(group.strip()) if group.strip() else ""
         self._roster = Roster(addresses, group, None if only_endpoints else members_file)
         self._hosts = Hosts()
         self._learns = not only_endpoints
         self.pace = Pace()
+        self.handshakes = Handshakes()
         self.timeout = timeout
         self.closed = threading.Event()
         self.stamp = Stamp()
@@ -180,8 +195,16 @@ class Transport(Inheritable):
                         socket.socket.shutdown(link, socket.SHUT_RDWR)  # TLS's own is for the thread that reads.
 
     def _met_silence(self, address: str, since: float) -> None:
-        self.leave(address)
-        self._wake_watches(lambda at, heard: at == address and heard < since)
+        with self.news:
+            self.leave(address)
+            self._silent[address] = since
+
+    def _blame_the_silent(self) -> None:
+        """An answer shows that a silence was the replica's, unless the link is full."""
+        with self.news:
+            if self._silent and not self.handshakes.grace():
+                self._wake_watches(lambda at, heard: heard < self._silent.get(at, -math.inf))
+            self._silent.clear()
 
     def close(self) -> None:
         with self.news:
@@ -215,16 +238,21 @@ class Transport(Inheritable):
             try:
                 left = max(deadline - began, 0.001)
                 patience = route.patience(1 + len(request.body) / SLOWEST_LINK, left)
-                connection = self.connect(address, min(patience, left), left)
-                left = max(deadline - now(), 0.001)
+                connection = self.connect(address, min(patience, left), left, yields=bool(late and late.has_priority))
+                patience, left = connection.sock.gettimeout() or patience, max(deadline - now(), 0.001)
                 # A plain write cannot go elsewhere, so it may as well wait.
                 connection.sock.settimeout(left if kind is Kind.PLAIN_WRITE else min(patience + asked_wait, left))
                 sent = now()
                 response = self.send(connection, request)
                 waited = now() - sent
                 reply = self.receive(request, response, deadline)
+            except Yielded:
+                if late:
+                    late.await_end(self.handshakes.grace(deadline - now()))
+                continue
             except TROUBLES as trouble:
                 if connection and late and sent and isinstance(trouble, Overdue):
+                    late.kept += 1
                     start(self._await_late, late, address, connection, request, began, sent)
                 elif connection:
                     self._release(address, connection, sound=isinstance(trouble, Crowded))
@@ -238,6 +266,7 @@ class Transport(Inheritable):
             self._release(address, connection, sound=True)
             route.answered(None if asked_wait or len(request.body) > LARGE_REQUEST else waited)
             self.heard_from(address, reply)
+            self._blame_the_silent()
             if late:
                 late.answer = reply, began  # which ends the waits of earlier attempts
             if "error" not in reply:
@@ -270,8 +299,10 @@ class Transport(Inheritable):
                     with self.news:
                         self.leave(self.home)
                         self._roster.return_to(address)
+                        self._silent.pop(address, None)
                     late.answer = reply, began
         self._release(address, connection, sound=sound)
+        late.ended.set()
 
     def find_group(self, route: Route, deadline: float) -> bool:
         """Try once to learn which group the client belongs to, unless it knows, or has no choice."""
@@ -308,13 +339,15 @@ class Transport(Inheritable):
         finally:
             self._release(address, connection, sound=sound)
 
-    def connect(self, address: str, patience: float, longest: float | None = None) -> HTTPConnection:
-        """Return a connection that gives up after so many seconds of silence."""
+    def connect(
+        self, address: str, patience: float, longest: float | None = None, *, yields: bool = False
+    ) -> HTTPConnection:
+        """Return a connection that gives up after so many seconds of silence, or more if the link is full."""
         with self.news:
             while self._idle and address == self.home:
                 connection = self._idle.pop()
                 if not _is_readable(connection.sock, 0):  # or it has hung up
-                    connection.sock.settimeout(patience)
+                    connection.sock.settimeout(max(patience, self.handshakes.grace(longest or math.inf)))
                     return connection
                 connection.close()
         try:  # The files are read each time, so that a renewed certificate needs no restart.
@@ -322,7 +355,8 @@ class Transport(Inheritable):
         except OSError as error:
             raise ShutOut("certificate", str(error)) from error
         if context:
-            connection = SecureConnection(address, patience, self._hosts, context)
+            connection = SecureConnection(address, patience, self._hosts, context, self.handshakes)
+            connection.yields = yields
         else:
             connection = Connection(address, patience, self._hosts)
         try:

@@ -9,6 +9,7 @@ from socket import socket as Socket
 from ._background import now
 from ._errors import Unavailable
 from ._route import TROUBLES, Damaged, Declined, Route, ShutOut
+from ._tls import SecureConnection
 from ._transport import Request, Transport, parsed, refusal_of
 from ._values import Change, Json, Stamp, entry_of, key_of, stamp_field, stamp_of
 
@@ -63,6 +64,9 @@ def watch(
 def _lines(transport: Transport, route: Route, address: str, request: Request) -> Iterator[Json]:
     with closing(transport.connect(address, route.patience(SILENCE))) as connection:
         socket = connection.sock
+        socket.settimeout(route.patience(SILENCE))
+        if isinstance(connection, SecureConnection):
+            connection.sock.overtime = transport.handshakes.grace
         response = transport.send(connection, request)
         if response.status != 200:
             refusal = refusal_of(transport.receive(request, response, now() + transport.timeout))
