@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"net"
 	"os"
 	"slices"
 	"strings"
@@ -16,6 +18,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/base/lookup"
 	"github.com/keelhaul/keelhaul/internal/config"
 )
 
@@ -68,7 +72,45 @@ func (r *run) requireOneSite() error {
 	if unknown := r.strangers(seen); len(unknown) > 0 {
 		return fmt.Errorf("these endpoints do not answer, and may be of another site than the rest:\n%w\n%s, and leave out those that are down. In place of a name for several hosts, list the replicas", errors.Join(unknown...), advice)
 	}
+	return r.shunUnrouted(seen)
+}
+
+// shunUnrouted replaces the client if some addresses were passed over for want of a route, which may yet come.
+// A name that has such then leads only to those of its addresses that have answered.
+func (r *run) shunUnrouted(seen []sighting) error {
+	dial := dialSighted(seen)
+	if dial == nil {
+		return nil
+	}
+	config := r.config
+	config.Dial = dial
+	wary, err := client.New(config)
+	if err != nil {
+		return err
+	}
+	r.Close()
+	r.Client, r.config = wary, config
 	return nil
+}
+
+// dialSighted returns nil if every address has a route.
+func dialSighted(seen []sighting) func(context.Context, string) (net.Conn, error) {
+	sighted := map[string][]target{}
+	for _, one := range seen {
+		if one.MembersResponse != nil && slices.ContainsFunc(seen, func(s sighting) bool { return s.unrouted && s.address == one.address }) {
+			sighted[one.address] = append(sighted[one.address], one.target)
+		}
+	}
+	if len(sighted) == 0 {
+		return nil
+	}
+	var names lookup.Turns
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		if targets := sighted[address]; len(targets) > 0 {
+			return targets[rand.IntN(len(targets))].dial(ctx, address)
+		}
+		return names.Dial(ctx, address)
+	}
 }
 
 // requireSiteOf returns an error unless the endpoints lead to the site that a directory describes, and to no other.
@@ -99,11 +141,12 @@ func (s sighting) isOf(site *config.Config) bool {
 }
 
 // strangers returns an error for each endpoint that is silent, and is no member of a site that has answered.
+// If a name has answered, its addresses of a family that this machine cannot reach do not count.
 func (r *run) strangers(seen []sighting) (unknown []error) {
 	guessed := len(r.endpoints) == 0 && os.Getenv("KEELHAUL_ENDPOINTS") == "" // A local group may have fewer than the default nine.
 	for _, one := range seen {
 		vouches := func(s sighting) bool {
-			return s.MembersResponse != nil && (guessed || s.mayBe(one.target) || slices.ContainsFunc(s.fellows, one.mayBe))
+			return s.MembersResponse != nil && (guessed || s.mayBe(one.target) || one.unrouted && s.address == one.address || slices.ContainsFunc(s.fellows, one.mayBe))
 		}
 		if !slices.ContainsFunc(seen, vouches) {
 			unknown = append(unknown, fmt.Errorf("%v: %w", one.target, one.silence))

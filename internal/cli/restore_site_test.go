@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"net"
+	"net/netip"
 	"path/filepath"
 	"testing"
 
@@ -18,6 +20,35 @@ func TestAnEndpointWithoutASitesIdIsJudgedByItsMembers(t *testing.T) {
 		answer := &pb.MembersResponse{GroupId: configs[0].GroupID(), Members: []*pb.Member{{Name: "r1", ClientUrl: url}}}
 		if got := (sighting{MembersResponse: answer}).isOf(configs[0]); got != want {
 			t.Errorf("with r1 at %s: %v", url, got)
+		}
+	}
+}
+
+func TestANameWithUnroutedAddressesLeadsOnlyToThoseThatHaveAnswered(t *testing.T) {
+	var seen []sighting
+	for i := range 3 {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer listener.Close()
+		seen = append(seen, sighting{target: target{address: "grid.test:1", ip: netip.MustParseAddrPort(listener.Addr().String()), unrouted: i > 0}})
+	}
+	r := &run{endpoints: []string{"grid.test:1"}}
+	if unknown := r.strangers(seen); len(unknown) != 3 {
+		t.Errorf("before any answer: %v", unknown)
+	}
+	seen[0].MembersResponse = new(pb.MembersResponse)
+	if unknown := r.strangers(seen); len(unknown) != 0 {
+		t.Error(unknown)
+	}
+	for range 20 {
+		conn, err := dialSighted(seen)(t.Context(), "grid.test:1")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if conn.Close(); conn.RemoteAddr().String() != seen[0].ip.String() {
+			t.Fatal("it dialled", conn.RemoteAddr())
 		}
 	}
 }

@@ -2,11 +2,13 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
@@ -19,6 +21,8 @@ type target struct {
 	ip      netip.AddrPort
 	// sole says that the name has no other IP address of that family, and so stands for one machine.
 	sole bool
+	// unrouted says that this machine has no route to any address of that family, in a name for several hosts.
+	unrouted bool
 }
 
 func (t target) String() string {
@@ -65,9 +69,33 @@ func lookUp(ctx context.Context, address string) (targets []target) {
 	for _, ip := range ips {
 		ip = ip.Unmap()
 		shared := slices.ContainsFunc(ips, func(other netip.Addr) bool { return other.Unmap() != ip && other.Unmap().Is4() == ip.Is4() })
-		targets = append(targets, target{address, netip.AddrPortFrom(ip, uint16(port)), !shared})
+		targets = append(targets, target{address: address, ip: netip.AddrPortFrom(ip, uint16(port)), sole: !shared})
+	}
+	if slices.ContainsFunc(targets, func(t target) bool { return !t.sole }) {
+		markUnrouted(targets)
 	}
 	return targets
+}
+
+// markUnrouted goes by whole families, since a route to only some hosts may be missing because their site is lost.
+func markUnrouted(targets []target) {
+	routed := map[bool]bool{}
+	for _, one := range targets {
+		four := one.ip.Addr().Is4()
+		routed[four] = routed[four] || hasRoute(one.ip)
+	}
+	for i, one := range targets {
+		targets[i].unrouted = !routed[one.ip.Addr().Is4()]
+	}
+}
+
+// hasRoute sends nothing.
+func hasRoute(to netip.AddrPort) bool {
+	conn, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(to))
+	if err == nil {
+		conn.Close()
+	}
+	return !errors.Is(err, syscall.ENETUNREACH) && !errors.Is(err, syscall.EADDRNOTAVAIL) && !errors.Is(err, syscall.EAFNOSUPPORT)
 }
 
 // membersIn leaves out a member whose name stands for several machines, since only one of those is that member.

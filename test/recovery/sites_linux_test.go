@@ -95,13 +95,44 @@ func TestOfTwoReservesThatTakeOverTheLaterOutranksTheOther(t *testing.T) {
 	south.awaitAll("retired")
 }
 
-func TestARestoreSeesEveryHostOfAName(t *testing.T) {
+// naming returns the arguments with which unshare runs a command for which grid.test has some addresses.
+func naming(t *testing.T, addresses ...string) []string {
 	hosts := filepath.Join(t.TempDir(), "hosts")
-	must(0, os.WriteFile(hosts, []byte("127.0.0.1 grid.test\n127.0.0.2 grid.test\n"), 0o600))
+	must(0, os.WriteFile(hosts, []byte(strings.Join(addresses, " grid.test\n")+" grid.test\n"), 0o600))
 	named := []string{"--map-root-user", "--mount", "sh", "-c", `mount --bind "$0" /etc/hosts && exec "$@"`, hosts}
 	if exec.Command("unshare", append(named, "true")...).Run() != nil {
 		t.Skip("a file of hosts of its own takes user namespaces")
 	}
+	return named
+}
+
+func TestARestorePassesOverAFamilyOfAddressesThatHasNoRoute(t *testing.T) {
+	if probe, err := net.Dial("udp", "[2001:db8::1]:1"); err == nil { // This sends nothing.
+		probe.Close()
+		t.Skip("this machine has a route for IPv6")
+	}
+	one, two := naming(t, "127.0.0.1", "2001:db8::1", "2001:db8::2"), naming(t, "127.0.0.1", "127.0.0.2", "2001:db8::1", "2001:db8::2")
+	north, south, file := sites(t, cluster.Options{Replicas: 1})
+	_, port, _ := net.SplitHostPort(north.Endpoints()[0])
+	restore := func(named []string, flags ...string) (string, error) {
+		output, err := exec.Command("unshare", slices.Concat(named, []string{binary, "restore", file, "--replace", "--endpoints", "grid.test:" + port}, flags)...).CombinedOutput()
+		return string(output), err
+	}
+	if output, err := restore(one, "--dir", south.Dir()); err == nil || !strings.Contains(output, "site in --dir") {
+		t.Fatalf("for another site: %v\n%s", err, output)
+	}
+	if output, err := restore(two); err == nil || !strings.Contains(output, "at 127.0.0.2") {
+		t.Fatalf("with a silent host: %v\n%s", err, output)
+	}
+	north.stock(north.Endpoints()...).reads("lost")
+	if output, err := restore(one, "--dir", north.Dir(), "--timeout", "2m"); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	north.stock(north.Endpoints()...).reads("kept")
+}
+
+func TestARestoreSeesEveryHostOfAName(t *testing.T) {
+	named := naming(t, "127.0.0.1", "127.0.0.2")
 	north, south, file := sites(t, cluster.Options{Replicas: 1})
 	_, port, _ := net.SplitHostPort(north.Endpoints()[0])
 	refuses := func(why string) {
