@@ -58,7 +58,7 @@ func (c *Client) begin(ctx context.Context, request *pb.Request, awaited bool, d
 		c.calls.refused >= maxRefused && !call.renewal:
 		c.finish(call, nil, ErrBusy)
 	default:
-		call.floor = c.floor()
+		call.floor = c.witness.newest
 		if c.config.ForReserve {
 			request.ForReserve = c.forReserve()
 		}
@@ -130,7 +130,9 @@ func (c *Client) receive(reply *pb.Reply, from *connection, now time.Time) bool 
 			c.noteMembers(c.replicas.follow(from.voters), from.replica)
 			from.voters = nil
 		}
-		c.answer(a, response, now)
+		if c.answer(a, response, now); stamp.Epoch != 0 {
+			c.joinSite(from, now)
+		}
 		if call.write && len(reply.Wrapped) > reportBytes {
 			c.report(now)
 		}

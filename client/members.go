@@ -25,7 +25,7 @@ func (c *Client) hearOf(replies *watchReplies, from *replica) {
 	}
 	c.mutex.Lock()
 	defer c.unlock()
-	if replies.epoch >= c.floor().Epoch {
+	if replies.epoch >= c.witness.newest.Epoch {
 		c.noteMembers(c.replicas.add(replies.voters), from)
 		replies.voters = nil
 	}

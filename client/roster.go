@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -11,24 +10,16 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/keelhaul/keelhaul/internal/base/timeline"
 )
 
 // saveAgain is the pause after the file of members could not be written.
 const saveAgain = time.Minute
-
-// epochsInADay is by how much a group's epoch may have fallen while the client was off, as with wrong clocks.
-// The client has no seal then with which to raise it again. A site that was succeeded is 30 days behind.
-const epochsInADay = 24 * 3600 * timeline.PerEra
 
 // A roster is the latest list of members that the client has been told.
 type roster struct {
 	members []string
 	// direct is set once the client has been given or has used a member's own address. Otherwise it may be behind a proxy.
 	direct bool
-	// epoch is the newest that the file has had.
-	epoch uint64
 	// wanted is what the file should hold.
 	wanted string
 }
@@ -54,19 +45,14 @@ func (c *Client) keepRoster() {
 	if c.config.MembersFile == "" || r.members == nil || c.closed {
 		return
 	}
-	r.epoch = cmp.Or(c.witness.newest.Epoch, r.epoch)
-	if text := c.membersText(fmt.Sprintf("%s %t %s %d\n", c.witness.group, r.direct, strings.Join(r.members, ","), r.epoch)); text != r.wanted {
+	record := fmt.Sprintf("%s %t %s", c.witness.group, r.direct, strings.Join(r.members, ","))
+	if c.witness.succession > 0 {
+		record += fmt.Sprintf(" site=%d", c.witness.succession)
+	}
+	if text := c.membersText(record + "\n"); text != r.wanted {
 		r.wanted = text
 		c.goroutines.Go(func() { c.saveMembers(text) })
 	}
-}
-
-// floor returns the lowest stamp that an answer may have.
-func (c *Client) floor() Stamp {
-	if c.witness.newest.Epoch == 0 && c.roster.epoch > epochsInADay {
-		return Stamp{Epoch: c.roster.epoch - epochsInADay}
-	}
-	return c.witness.newest
 }
 
 // preferMembers ranks last the endpoints whose machines have left.
@@ -77,8 +63,8 @@ func (c *Client) preferMembers(order []*replica) {
 	}
 }
 
-// membersText makes the file, which is "CRC GROUP DIRECT ADDRESS,ADDRESS EPOCH\n" in every language's client. The
-// checksum covers the Config too, so that a client which is pointed elsewhere does not go back.
+// membersText makes the file, which is "CRC GROUP DIRECT ADDRESS,ADDRESS[ site=SUCCESSION]\n" in every language's client.
+// The checksum covers the Config too, so that a client which is pointed elsewhere does not go back.
 func (c *Client) membersText(record string) string {
 	given, _ := parseGroup(c.config.Group)
 	sum := crc32.ChecksumIEEE([]byte(given + " " + record))
@@ -114,12 +100,11 @@ func (c *Client) loadMembers() {
 	if errors.Is(err, fs.ErrNotExist) {
 		return
 	}
-	var group, members string
+	var group, members, site string
 	var direct bool
-	var epoch uint64
 	if err == nil {
 		_, record, _ := strings.Cut(string(content), " ")
-		_, _ = fmt.Sscan(record, &group, &direct, &members, &epoch) // The checksum decides.
+		_, _ = fmt.Sscan(record, &group, &direct, &members, &site) // The checksum decides.
 		if string(content) != c.membersText(record) {
 			err = fmt.Errorf("%s is damaged, or is for other endpoints", c.config.MembersFile)
 		}
@@ -129,7 +114,8 @@ func (c *Client) loadMembers() {
 		return
 	}
 	c.witness.group = group
-	c.roster = roster{c.replicas.addURLs(strings.Split(members, ",")), direct, epoch, string(content)}
+	_, _ = fmt.Sscanf(site, "site=%d", &c.witness.succession) // A group's first site has none.
+	c.roster = roster{c.replicas.addURLs(strings.Split(members, ",")), direct, string(content)}
 	c.preferMembers(c.replicas.order)
 	c.replicas.homing.favourite = c.replicas.order[0]
 }

@@ -86,7 +86,7 @@ func (c *Client) enrol(call *call, now time.Time) bool {
 
 func (c *Client) openSession(now time.Time) {
 	c.session.opening = &call{
-		ctx: c.life, deadline: now.Add(c.config.Timeout), floor: c.floor(),
+		ctx: c.life, deadline: now.Add(c.config.Timeout), floor: c.witness.newest,
 		request: pb.WrapRequest(&pb.Request{ForReserve: c.forReserve(), Op: &pb.Request_SessionOpen{SessionOpen: &pb.SessionOpenRequest{}}}),
 		done:    func(*pb.Response, error) {},
 	}
@@ -128,7 +128,7 @@ func (c *Client) report(now time.Time) {
 		}
 	}
 	report := &call{
-		ctx: c.life, deadline: now.Add(c.config.Timeout), floor: c.floor(),
+		ctx: c.life, deadline: now.Add(c.config.Timeout), floor: c.witness.newest,
 		request: pb.WrapRequest(&pb.Request{ForReserve: c.forReserve(), Op: &pb.Request_SessionClose{SessionClose: ended}}),
 		done: func(_ *pb.Response, err error) {
 			c.mutex.Lock()
@@ -154,7 +154,7 @@ func (c *Client) closeSession(now time.Time) (wait func()) {
 	}
 	ctx, answered := context.WithTimeout(c.life, farewellTime)
 	farewell := &call{
-		ctx: ctx, floor: c.floor(),
+		ctx: ctx, floor: c.witness.newest,
 		request: pb.WrapRequest(&pb.Request{ForReserve: c.forReserve(), Op: &pb.Request_SessionClose{SessionClose: &pb.SessionCloseRequest{Id: s.id, Epoch: s.epoch}}}),
 		done:    func(*pb.Response, error) { answered() },
 	}

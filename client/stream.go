@@ -249,5 +249,8 @@ func (c *Client) checkHeaders(from *connection, headers metadata.MD, took time.D
 	if err := c.findGroup(from.ctx, answer{from.replica.address, group, members}, took); err != nil {
 		return err
 	}
-	return c.checkGroup(from.replica, group)
+	if err := c.checkGroup(from.replica, group); err != nil {
+		return err
+	}
+	return c.checkSite(from, group, headers)
 }

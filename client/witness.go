@@ -10,8 +10,10 @@ import (
 // witness is what the client can testify to about its group.
 type witness struct {
 	// group is the id that it was given, or of the group that most endpoints belonged to when it first reached one.
-	group  string
-	newest Stamp
+	group string
+	// succession is that of the latest site that has answered.
+	succession uint32
+	newest     Stamp
 	// epochSeen is when the newest epoch was first seen. It opened no later.
 	epochSeen time.Time
 	seals     seals
@@ -52,7 +54,6 @@ func (c *Client) observe(stamp Stamp, now time.Time) {
 		return
 	}
 	w.epochSeen = now
-	c.keepRoster()
 	if c.session.epoch != 0 && c.session.epoch < stamp.Epoch {
 		c.session = session{}
 	}

@@ -14,3 +14,5 @@ The exact epoch would be simpler. But an epoch can fall a little when clocks are
 
 **Cost.** The file is written again at each epoch. An earlier library ignores it, and logs that. If a group's epoch falls by over a day, clients with a file need that deleted, where a restart was enough.
 Stock clients, and those with no file, [still go back](../protocol/the-reserve-does-not-retire-the-old-site.md).
+
+**Since then.** The epoch [failed after 30 days](an-old-site-outranks-its-reserve-after-30-days.md), and the file has the site's succession in its place.

@@ -286,7 +286,7 @@ static void begin_attempt(struct call *call, int64_t now) {
     kh_client *client = call->client;
     free(call->attempt.received);
     size_t endpoint = call->kind == PROBE ? call->attempt.endpoint : client->home;
-    call->attempt = (struct attempt){.endpoint = endpoint, .seen = khi_floor(client), .began = now, .heard = now};
+    call->attempt = (struct attempt){.endpoint = endpoint, .seen = client->stamp, .began = now, .heard = now};
     call->request = khi_with_stamp(call->request, "seen", call->attempt.seen);
     char *body = cJSON_PrintUnformatted(call->request);
     if (!body || !send_body(call, body))
@@ -310,6 +310,8 @@ static const char *check_reply(struct call *call) {
         return "the reply is not to this request";
     if (khi_field(reply, "epoch") && khi_before(khi_stamp(reply), attempt->seen))
         return "the reply is older than one that the client has seen";
+    if (khi_is_succeeded(call->client, reply))
+        return "a reserve has taken its site's place";
     return NULL;
 }
 

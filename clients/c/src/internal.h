@@ -141,10 +141,10 @@ struct producer {
 /* Addresses are host:port, with commas. */
 struct roster {
     char *given, *given_group, *members, *file;
-    char *saved;       /* what the file holds, or NULL */
-    int64_t save_at;   /* after a failure */
-    uint64_t epoch;    /* the newest that the file has had */
-    unsigned checksum; /* of the members' list, as the group last sent it */
+    char *saved;         /* what the file holds, or NULL */
+    int64_t save_at;     /* after a failure */
+    uint64_t succession; /* of the latest site that has answered: how many came before it */
+    unsigned checksum;   /* of the members' list, as the group last sent it */
     bool learns, secure;
     bool direct;   /* A member's own address is known to work. */
     size_t spares; /* follow the usual endpoints in the client's urls */
@@ -244,8 +244,8 @@ void khi_end_census(kh_client *client);
 bool khi_open_roster(kh_client *client, const char *file, bool learns);
 void khi_close_roster(kh_client *client);
 void khi_leave_home(kh_client *client);
-/* The lowest stamp that an answer may have. */
-kh_stamp khi_floor(const kh_client *client);
+/* Whether a reply, or a line of a watch, is of an earlier site than one that has answered. */
+bool khi_is_succeeded(const kh_client *client, const cJSON *reply);
 /* Takes note of an answer, or a line of a watch, that has been checked. It may renumber the endpoints. */
 void khi_heard_from(struct call *call, const cJSON *reply);
 const char *khi_setting(const char *given, const char *variable);

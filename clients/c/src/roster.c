@@ -24,11 +24,9 @@ void khi_leave_home(kh_client *client) {
         client->home = (roster->last_usual + 1) % client->endpoints;
 }
 
-/* A group's epoch may have fallen by a day's worth while the client was off, as with wrong clocks. The client has no
- * seal then with which to raise it again. A site that was succeeded is 30 days behind. */
-kh_stamp khi_floor(const kh_client *client) {
-    const uint64_t day = 24 * 3600 * 10000, kept = client->roster.epoch;
-    return client->stamp.epoch == 0 && kept > day ? (kh_stamp){kept - day, 0} : client->stamp;
+/* A stamp cannot say whether a reserve has succeeded its site, since it follows a clock. */
+bool khi_is_succeeded(const kh_client *client, const cJSON *reply) {
+    return khi_field(reply, "epoch") && khi_number(reply, "succession") < client->roster.succession;
 }
 
 /* ---- Lists of addresses ---- */
@@ -130,7 +128,7 @@ static bool arrange(kh_client *client) {
     return true;
 }
 
-/* ---- The file, which is "CRC GROUP DIRECT ADDRESS,ADDRESS EPOCH\n" in every language's client ---- */
+/* ---- The file, which is "CRC GROUP DIRECT ADDRESS,ADDRESS[ site=SUCCESSION]\n" in every language's client ---- */
 
 bool khi_replace_file(const char *file, const char *head, const char *rest, size_t size) {
     char target[PATH_MAX], draft[PATH_MAX + sizeof ".new2147483647"];
@@ -175,11 +173,13 @@ static void save_if_due(kh_client *client) {
     struct roster *roster = &client->roster;
     if (!roster->file || !roster->members || khi_now() < roster->save_at)
         return;
-    char head[10], *record = malloc(strlen(group_of(client)) + strlen(roster->members) + sizeof " false  \n" + 20);
+    char head[10], site[sizeof " site=" + 20] = "";
+    char *record = malloc(strlen(group_of(client)) + strlen(roster->members) + sizeof " false \n" + sizeof site);
     if (!record)
         return;
-    sprintf(record, "%s %s %s %" PRIu64 "\n", group_of(client), roster->direct ? "true" : "false", roster->members,
-            roster->epoch);
+    if (roster->succession > 0)
+        snprintf(site, sizeof site, " site=%" PRIu64, roster->succession);
+    sprintf(record, "%s %s %s%s\n", group_of(client), roster->direct ? "true" : "false", roster->members, site);
     bool saved = roster->saved && !strcmp(record, roster->saved);
     if (!saved) {
         write_checksum(head, roster, record);
@@ -202,10 +202,10 @@ static bool take_file(kh_client *client, char *text) {
     if (strncmp(head, text, 9) || !(roster->saved = strdup(text + 9)))
         return false;
     const char *group = strtok_r(text + 9, " ", &rest), *direct = strtok_r(NULL, " ", &rest);
-    const char *members = strtok_r(NULL, " \n", &rest), *epoch = strtok_r(NULL, " \n", &rest);
+    const char *members = strtok_r(NULL, " \n", &rest), *site = strtok_r(NULL, " \n", &rest);
     if (!members || !(roster->members = addresses_in(members)))
         return false;
-    roster->epoch = epoch ? strtoull(epoch, NULL, 10) : 0;
+    roster->succession = site && !strncmp(site, "site=", 5) ? strtoull(site + 5, NULL, 10) : 0;
     roster->checksum = UNKNOWN_LIST;
     roster->direct = !strcmp(direct, "true");
     khi_keep_header(&client->group, "Keelhaul-Group", group);
@@ -236,6 +236,8 @@ void khi_heard_from(struct call *call, const cJSON *reply) {
     struct roster *roster = &client->roster;
     const char *urls = khi_text(reply, "members"), *address = address_of(client, call->attempt.endpoint);
     roster->misses = 0;
+    if (khi_number(reply, "succession") > roster->succession)
+        roster->succession = khi_number(reply, "succession");
     if (!roster->learns || !client->group || client->census)
         return;
     bool direct = roster->direct || has(roster->members, address);
@@ -252,8 +254,6 @@ void khi_heard_from(struct call *call, const cJSON *reply) {
         roster->direct = direct;
         roster->checksum = arrange(client) ? roster->checksum : UNKNOWN_LIST;
     }
-    kh_stamp newest = khi_before(client->stamp, khi_stamp(reply)) ? khi_stamp(reply) : client->stamp;
-    roster->epoch = newest.epoch ? newest.epoch : roster->epoch;
     save_if_due(client);
 }
 

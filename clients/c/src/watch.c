@@ -51,7 +51,7 @@ static bool take_line(kh_watcher *watcher, const cJSON *line) {
         return false; /* If any other error is for good, the next replica will refuse the watch. */
     }
     kh_change change = {.stamp = khi_stamp(line), .snapshot = khi_is(line, "type", "state")};
-    if (change.snapshot && khi_before(change.stamp, attempt->seen))
+    if ((change.snapshot && khi_before(change.stamp, attempt->seen)) || khi_is_succeeded(watcher->task.client, line))
         return false;
     if (!gather_entries(watcher, khi_field(line, change.snapshot ? "entries" : "events")))
         return false;

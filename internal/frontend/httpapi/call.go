@@ -62,6 +62,8 @@ type call struct {
 
 	// showsLife is set while the client takes interim replies.
 	showsLife bool
+	// succession is that of the site when the call began.
+	succession uint32
 	// header is that of the latest response.
 	header *pb.Header
 	size   int
@@ -93,6 +95,7 @@ var errStreamed = errors.New("the reply was a stream")
 func (s *Service) serve(w http.ResponseWriter, r *http.Request) {
 	c := &call{Service: s, ctx: r.Context(), tab: jsoncall.TabOf(r.Context()), writer: w, group: witness{Backend: s.backend}}
 	c.connection = r.Context().Value(http.LocalAddrContextKey).(*access.Address)
+	c.succession = s.native.Succession()
 	result, err := c.run(r)
 	if err == errStreamed {
 		return
@@ -293,7 +296,7 @@ func (c *call) reply(status int, result members) {
 	text := c.tab.Encode(c.size, func(text []byte) []byte {
 		o := object(append(text, '{'))
 		if c.header != nil {
-			o = stampOf(c.header).members(o)
+			o = c.stamped(o, stampOf(c.header))
 		}
 		if o = result(o); c.digest != nil {
 			o = o.text("request", hex.EncodeToString(c.digest[:tieBytes]))
@@ -309,6 +312,14 @@ func (c *call) reply(status int, result members) {
 	c.writer.WriteHeader(status)
 	c.forget()
 	_ = c.tab.Send(c.writer, text) // The client has gone.
+}
+
+// stamped adds a stamp and, for any site but a group's first, the succession. A gateway may have moved meanwhile.
+func (c *call) stamped(o object, s stamp) object {
+	if o = s.members(o); c.succession > 0 && s.epoch != 0 {
+		o = o.unsigned("succession", uint64(min(c.succession, c.native.Succession())))
+	}
+	return o
 }
 
 // verify ends the connection if what a text was made from has been damaged. It must follow the

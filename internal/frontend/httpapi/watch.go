@@ -276,7 +276,7 @@ func (f *feed) send(kind string, size int, rest members) error {
 	line := f.tab.Encode(size, func(text []byte) []byte {
 		o := object(append(text, lineStart...)).number("n", f.lines).text("type", kind)
 		if kind != "error" {
-			o = f.reached.members(o)
+			o = f.stamped(o, f.reached)
 		}
 		o = append(rest(o), '}')
 		hex.Encode(o[crcOffset:], binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(o[len(lineStart)+1:])))

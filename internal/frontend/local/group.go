@@ -110,7 +110,7 @@ func (b *Backend) Manifest() int { return b.config.Manifest().Number() }
 // Group implements [backend.Backend].
 func (b *Backend) Group() backend.Group {
 	c := b.config
-	group := backend.Group{ID: c.GroupID(), Site: c.SiteID(), Self: c.Seat, Leader: -1, Reserve: c.Succession > 0}
+	group := backend.Group{ID: c.GroupID(), Site: c.SiteID(), Self: c.Seat, Leader: -1, Reserve: c.Succession > 0, Succession: uint32(c.Succession)}
 	edition := c.MembersEdition()
 	for _, member := range c.Members() {
 		group.Members = append(group.Members, backend.Member{

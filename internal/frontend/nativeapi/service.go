@@ -37,6 +37,7 @@ type Service struct {
 	broker  *watch.Broker
 	// group is its id in hexadecimal, and check a checksum that is as old.
 	group, check string
+	site         site
 	listed       atomic.Pointer[listing]
 	// refused is when a stream last had a call refused, or nil.
 	refused atomic.Pointer[time.Time]
@@ -45,7 +46,7 @@ type Service struct {
 // New returns a service. The broker stays the caller's to close.
 func New(b backend.Backend, broker *watch.Broker) *Service {
 	group := groupOf(b)
-	return &Service{backend: b, broker: broker, group: group, check: pb.GroupCheck(group)}
+	return &Service{backend: b, broker: broker, group: group, check: pb.GroupCheck(group), site: siteOf(b)}
 }
 
 func groupOf(b backend.Backend) string { return strconv.FormatUint(b.Group().ID, 16) }

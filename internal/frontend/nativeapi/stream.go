@@ -70,6 +70,8 @@ type stream struct {
 	lastSeal []byte
 	// manifest is that whose voters the client has been told.
 	manifest int
+	// succession is what the headers said.
+	succession uint32
 
 	// The backend's goroutines share the rest.
 	mutex          sync.Mutex
@@ -100,7 +102,8 @@ func (s *stream) open() {
 	if err := s.call.Caller().Err(); err != nil {
 		s.stop(err)
 	} else if s.serving.Err() == nil {
-		headers := s.service.groupHeaders()
+		s.succession = s.service.Succession()
+		headers := s.service.siteHeaders(s.succession)
 		headers.Set("keelhaul-members", s.service.Addresses())
 		s.call.SendHeader(headers)
 	}
@@ -153,6 +156,9 @@ func (s *stream) Step() {
 		} else {
 			s.call.Finish(s.service.unavailable(end))
 		}
+	} else if s.succession != s.service.Succession() && s.idle() { // Only a new stream has new headers.
+		s.close()
+		s.call.Finish(s.service.unavailable(errMoved))
 	}
 }
 

@@ -92,7 +92,7 @@ func (w *watching) Append(buffer []byte, r *watch.Response, _ int) (message []by
 	return message, len(r.Events), nil, err
 }
 
-func (w *watching) Header() metadata.MD { return w.service.groupHeaders() }
+func (w *watching) Header() metadata.MD { return w.service.siteHeaders(w.service.Succession()) }
 
 // SignOfLife lets a client tell a quiet range from a paused replica.
 func (w *watching) SignOfLife(buffer []byte) (message []byte) {

@@ -22,6 +22,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -106,6 +107,9 @@ type View struct {
 
 	steady, blackout, crossing bool
 	grace, silence             time.Duration
+	// check is the [pb.SiteCheck] of the group and its succession.
+	succession uint32
+	check      string
 	// The group's time was groupTime at timeAt.
 	groupTime, timeAt time.Time
 	judge             pb.GatewaysClient
@@ -159,7 +163,9 @@ func (b *Backend) Run(ctx context.Context, alive func()) error {
 			if err := c.tick(time.Now()); err != nil {
 				return err
 			}
-			b.publish(c.view())
+			view := c.view()
+			view.succession, view.check = c.succession, c.groupCheck
+			b.publish(view)
 			b.consult(ctx, c.outage > askAfter && c.outage < longestBlackout && c.group != "")
 			b.Expire(time.Now())
 			b.send()
@@ -300,6 +306,14 @@ func (b *Backend) ReportLost(revision int64) {
 
 // Steady implements [backend.Remote].
 func (b *Backend) Steady() bool { return b.View().steady }
+
+// Succession implements [backend.Moving].
+func (b *Backend) Succession() uint32 {
+	if v := b.View(); v.succession > 0 && pb.SiteCheck(strconv.FormatUint(v.Group, 16), v.succession) == v.check {
+		return v.succession
+	}
+	return 0
+}
 
 // Crossing implements [backend.Distant].
 func (b *Backend) Crossing() bool { return b.View().crossing }

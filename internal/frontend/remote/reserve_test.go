@@ -20,10 +20,16 @@ func TestAGatewayMovesToAFilledReserveAndNeverBack(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		old.dead.Store(false)
 		r.within(5*time.Second, "a reserve that waits has not kept it from the old site", uses(g, old))
+		if g.Succession() != 0 {
+			t.Error("it tells its clients of a reserve that waits")
+		}
 
 		old.kill()
 		unfilled.Store(false)
 		r.within(5*time.Second, "it uses the reserve", uses(g, reserve))
+		if g.Succession() != 1 {
+			t.Error("it does not tell its clients that it has moved")
+		}
 		old.dead.Store(false)
 		for range 8 {
 			r.within(0, "a new gateway prefers the reserve", uses(r.gateway(), reserve))

@@ -7,12 +7,14 @@ from pathlib import Path
 
 from ._background import log, now
 from ._endpoints import addresses_of
+from ._values import Json
 
 MAX_FILE = 1 << 16
 SAVE_AGAIN = 60  # seconds after a failure
-# A group's epoch may have fallen by so much while the client was off, as with wrong clocks. The client has no seal
-# then with which to raise it again. A site that was succeeded is 30 days behind.
-EPOCHS_IN_A_DAY = 24 * 3600 * 10_000
+
+
+def succession_of(reply: Json) -> int:
+    return int(reply.get("succession", 0))
 
 
 def _round_of(addresses: list[str]) -> list[str]:
@@ -33,14 +35,13 @@ class Roster:
     def __init__(self, given: list[str], given_group: str, file: Path | None) -> None:
         self.group = given_group
         self.checksum = 0  # of the members' list, as the group last sent it
-        self.floor = 0  # the lowest epoch that the file allows
+        self.succession = 0  # of the latest site that has answered: how many came before it
         self.usual = _round_of(given)
         self.home = self.usual[0]
         self._given, self._given_group, self._file = given, given_group, file
         self._members: list[str] = []
         self._spares: list[str] = []
         self._direct = False
-        self._epoch = 0
         self._misses = 0
         self._saved, self._save_at = b"", 0.0
         if file:
@@ -65,7 +66,7 @@ class Roster:
             self.home = address
             self._arrange()
 
-    def answered(self, address: str, group: str, epoch: int, members: str | None) -> None:
+    def answered(self, address: str, group: str, succession: int, members: str | None) -> None:
         """Take note of an answer, with the members' URLs if it has them."""
         self._misses = 0
         before = self._members, self._direct
@@ -78,11 +79,15 @@ class Roster:
             self._direct |= any(one in self._members for one in (address, *self._given))
         if before != (self._members, self._direct):
             self._arrange()
-        epoch = epoch or self._epoch
-        is_news = before != (self._members, self._direct) or epoch != self._epoch
+        is_news = before != (self._members, self._direct) or succession > self.succession
+        self.succession = max(self.succession, succession)
         if self._file and self._members and (is_news or self._is_unsaved(group)):
-            self.group, self._epoch = group, epoch
+            self.group = group
             self._save(self._file)
+
+    def rules_out(self, reply: Json) -> bool:
+        """Whether a reply is of a site that a reserve has succeeded. Its stamp, which follows a clock, cannot say."""
+        return "epoch" in reply and succession_of(reply) < self.succession
 
     def _is_unsaved(self, group: str) -> bool:
         return group != self.group or (not self._saved and now() >= self._save_at)
@@ -95,7 +100,7 @@ class Roster:
         self._spares = [one for one in random.sample(others, len(others)) if one not in usual]
 
     def _text(self, record: bytes) -> bytes:
-        """The file is "CRC GROUP DIRECT ADDRESS,ADDRESS EPOCH", in every language's client.
+        """The file is "CRC GROUP DIRECT ADDRESS,ADDRESS[ site=SUCCESSION]", in every language's client.
 
         The checksum covers what was given too, so that a client which is pointed elsewhere does not go back.
         """
@@ -105,7 +110,8 @@ class Roster:
         return b"%08x %b" % (checksum, record)
 
     def _save(self, file: Path) -> None:
-        record = f"{self.group} {str(self._direct).lower()} {','.join(self._members)} {self._epoch}\n"
+        site = f" site={self.succession}" if self.succession else ""
+        record = f"{self.group} {str(self._direct).lower()} {','.join(self._members)}{site}\n"
         text = self._text(record.encode())
         try:
             if text != self._saved:
@@ -121,15 +127,14 @@ class Roster:
                 text = source.read(MAX_FILE)
             if text != self._text(text[9:]):
                 raise ValueError(f"{file} is damaged, or is for other endpoints")
-            group, direct, members, epoch, *_ = *text[9:].decode().split(), "0"
-            self._members, self._epoch = addresses_of(members), int(epoch)
+            group, direct, members, site, *_ = *text[9:].decode().split(), ""
+            self._members, self.succession = addresses_of(members), int(site.partition("site=")[2] or 0)
         except FileNotFoundError:
             return
         except (OSError, ValueError) as error:
             log.warning("loading the members: %s", error)
             return
         self.group, self._direct, self._saved = group, direct == "true", text
-        self.floor = max(self._epoch - EPOCHS_IN_A_DAY, 0)
         self.checksum = zlib.crc32(members.encode())  # which lacks the schemes, and so brings the present list
         self._arrange()
         self.home = self.usual[0]

@@ -27,7 +27,7 @@ from ._endpoints import Answer, Census, addresses_of, group_of
 from ._errors import Refused, Unavailable, UnknownOutcome
 from ._handshakes import Handshakes, Yielded
 from ._hosts import Connection, Hosts
-from ._roster import Roster
+from ._roster import Roster, succession_of
 from ._route import TROUBLES, Busy, Crowded, Damaged, Declined, Overdue, Pace, Route, ShutOut
 from ._tls import Credentials, SecureConnection, explained
 from ._values import Json, Stamp, stamp_field, stamp_of
@@ -162,21 +162,20 @@ class Transport(Inheritable):
         return self._roster.usual
 
     @property
-    def floor(self) -> Stamp:
-        """The lowest stamp that an answer may have."""
-        return max(self.stamp, Stamp(self._roster.floor, 0))
-
-    @property
     def guesses(self) -> int:
         """If home may be out of this client's reach for good, how many such endpoints there are."""
         return self._roster.guesses
+
+    def check_site(self, reply: Json) -> None:
+        if self._roster.rules_out(reply):
+            raise Damaged("a reserve has taken its site's place")
 
     def heard_from(self, address: str, reply: Json) -> None:
         """Take note of an answer, or a line of a watch, that has been checked."""
         with self.news:
             if GROUP in self._witness:
-                epoch, members = max(self.stamp, stamp_of(reply)).epoch, reply.get("members") if self._learns else None
-                self._roster.answered(address, self._witness[GROUP], epoch, members)
+                members = reply.get("members") if self._learns else None
+                self._roster.answered(address, self._witness[GROUP], succession_of(reply), members)
 
     def leave(self, address: str) -> None:
         with self.news:
@@ -232,7 +231,7 @@ class Transport(Inheritable):
                 break
             if not self.find_group(route, deadline):
                 continue
-            request = Request(name, fields, self.floor, deadline)
+            request = Request(name, fields, self.stamp, deadline)
             request.may_be_late = late is not None
             address, connection, sent, began = self.home, None, None, now()
             try:
@@ -428,6 +427,7 @@ class Transport(Inheritable):
         # A replica may refuse a request before it has read it.
         if reply.get("request") != request.digest[:8].hex() and ("request" in reply or "error" not in reply):
             raise Damaged("the reply is to another request")
+        self.check_site(reply)
         if "epoch" in reply and stamp_of(reply) < request.seen:
             raise Damaged("the reply is older than one that the client has seen")
         if reply.get("error") == "other_group":

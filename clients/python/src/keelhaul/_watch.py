@@ -29,7 +29,7 @@ def watch(
         if not transport.find_group(route, now() + transport.timeout):
             continue
         address = transport.home
-        request = Request("watch", span | stamp_field("after", after), transport.floor)
+        request = Request("watch", span | stamp_field("after", after), transport.stamp)
         items: list[Json] = []
         try:
             for line in _lines(transport, route, address, request):
@@ -43,6 +43,7 @@ def watch(
                 stamp, snapshot = stamp_of(line), line["type"] == "state"
                 if snapshot and stamp < request.seen:
                     raise Damaged("the snapshot is older than a reply that the client has seen")
+                transport.check_site(line)
                 route.answered()
                 transport.heard_from(address, line)
                 items += line.get("entries" if snapshot else "events", ())
