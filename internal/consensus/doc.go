@@ -49,5 +49,5 @@
 //	reset.go      opening a new epoch on all that can be saved
 //	index.go      where the index of an epoch starts
 //
-// timeouts.go lists every timeout. docs/CONVERGENCE.md has the fault model and the proof.
+// timeouts.go lists every timeout. spec/CONVERGENCE.md has the fault model and the proof.
 package consensus

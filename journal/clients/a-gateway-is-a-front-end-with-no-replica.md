@@ -19,7 +19,7 @@ and a far gateway [keeps a link warm](a-far-gateway-keeps-a-link-warm.md).
 | The same listener, APIs, `access`, batcher and broker, over a remote backend | Chosen. The APIs changed in one place: seals are judged by a replica. |
 | Fold renewals, so that a gateway vouches for leases | A gateway could keep a dead holder's lock. Not built. |
 
-**Choice.** One gRPC call, `Link`, carries requests, changes and the replica's standing. [ARCHITECTURE](../../docs/ARCHITECTURE.md#through-a-gateway) has its four ideas, and `remote/calls.go` the five rules for writes.
+**Choice.** One gRPC call, `Link`, carries requests, changes and the replica's standing. [ARCHITECTURE](../../internal/README.md#through-a-gateway) has its four ideas, and `remote/calls.go` the five rules for writes.
 Eleven mutants, `gw1` to `gwb`, each break one rule, and a story in simulated time catches each.
 
 **Wrong guesses.**

@@ -16,7 +16,7 @@ For the lead, the restore could open one epoch 30 days ahead, and rely on the la
 
 **Choice.** Option 2, with a clock that leads. The first half of a reserve's id is the old group's, and the next byte counts the sites before it. The id is signed in each replica's certificate, so no edit, wipe or flip turns a reserve into an ordinary group, and an earlier program refuses its keys.
 The Python and C clients did not change. The Go client got one line, so that it does not keep returning to a favourite at the old site. A gateway's clients may be stock ones, so the gateway itself refuses earlier sites.
-[The proof](../../docs/CONVERGENCE.md#when-a-reserve-takes-over) has the rules, and the mutants `rs1` to `rs5` break one each.
+[The proof](../../spec/CONVERGENCE.md#when-a-reserve-takes-over) has the rules, and the mutants `rs1` to `rs5` break one each.
 
 **Wrong guesses.**
 

@@ -28,7 +28,7 @@ and a restart of a process does not need one.
 is an election that needs every seat, keeps the epoch. If a few stay away, a reset called a *precaution* opens a new
 epoch on the best log, provided that hiding a write would take more than `old_disks` old disks. The price: a group waits
 where it used to serve, if three or four of nine stay dead after a blackout, or if four are dead and a fifth boots.
-[CONVERGENCE.md](../../docs/CONVERGENCE.md) has the proof, in Lemmas 2, 4 and 8.
+[CONVERGENCE.md](../../spec/CONVERGENCE.md) has the proof, in Lemmas 2, 4 and 8.
 
 **Wrong guesses.** That refusing an old disk must stop service after any restart with four down. That the copy in memory
 could simply be taken as the mark (below). That any replica with a complete log may be a candidate in a roll call: with

@@ -21,7 +21,7 @@ last mark covers early confirmations too. (ii), since it needs no D-Bus late in 
 
 ## The rule
 
-Lemma 4 of [the proof](../../docs/CONVERGENCE.md) has it. For nine: seven answer, five of the best log's roster have ended or still vote, and founders vote only once seven have noted their epoch.
+Lemma 4 of [the proof](../../spec/CONVERGENCE.md) has it. For nine: seven answer, five of the best log's roster have ended or still vote, and founders vote only once seven have noted their epoch.
 A short roll call waits 10 s for the rest, which safety does not need: a roll call of all nine outlives more old disks.
 
 Nine real processes with two dead served 12.3 s after their start, in one run on four busy cores. Every roll call costs one more synced write and one more round trip, and the votes of a group at work no byte.

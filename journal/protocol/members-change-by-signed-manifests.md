@@ -11,7 +11,7 @@ It would also double every count. Matchmaker Paxos needs a further quorum that n
 MongoDB's protocol, which keeps the members beside the log, is the closest. We have something that it lacks: an authority whose signature no rot can forge.
 
 **Choice.** The authority signs numbered manifests, and a replica obeys the highest that it has seen. A ballot names its manifest, and a change is an election.
-[The proof](../../docs/CONVERGENCE.md#when-the-members-change) has the rules. A group that never changes sends and stores no further byte.
+[The proof](../../spec/CONVERGENCE.md#when-the-members-change) has the rules. A group that never changes sends and stores no further byte.
 Afterwards a heartbeat has one more, and so has each ballot that is spelled out.
 
 | run | the longest write |

@@ -2,7 +2,7 @@
 
 2027-01-08
 
-**Problem.** [The proof](../../docs/CONVERGENCE.md) had grown to 10,600 words, half of the manual. Each fix had added its exception in brackets, and its tests.
+**Problem.** [The proof](../../spec/CONVERGENCE.md) had grown to 10,600 words, half of the manual. Each fix had added its exception in brackets, and its tests.
 
 **How we knew.** By counting. Lemma 9 had five afterthoughts, and a reader could not tell the steps of an argument from the tuning beside them.
 

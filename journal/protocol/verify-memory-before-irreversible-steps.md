@@ -6,7 +6,7 @@
 before the tick's self-check. "Evidence is checked when it is used" was true of what peers say, and not of the replica's
 own memory.
 
-**How we knew.** A second reader of [the proof](../../docs/CONVERGENCE.md) found nine holes of this shape in code that
+**How we knew.** A second reader of [the proof](../../spec/CONVERGENCE.md) found nine holes of this shape in code that
 had passed 57,000 seeds. One hole lost the whole state without a new epoch. We then wrote a stricter test. After the
 reader's first five fixes, its first 15,000 bit flips in a group of one gave 7 epochs and 2 hangs.
 

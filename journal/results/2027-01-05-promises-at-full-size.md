@@ -78,14 +78,14 @@ The slowest recovery took 17.5 s. The two campaigns just before had one failure 
 ## Open doubts
 
 - A [second reading of the proof](../protocol/verify-memory-before-irreversible-steps.md) found nine holes, which are all fixed. Readings of the later fixes found five more, of which one is
-  [left](../../docs/CONVERGENCE.md#known-limits), in limit 1. The fixes of the last two have had no second reader. Each way of looking has found new bugs, so there are likely more.
+  [left](../../spec/CONVERGENCE.md#known-limits), in limit 1. The fixes of the last two have had no second reader. Each way of looking has found new bugs, so there are likely more.
 - After every log is lost, a reset believes a state in memory for which no seal is left. Its record then vouches for nothing.
 - Corruption in a worker's heap once hung the worker 16 s later, and the replica was whole after 29.9 s with 3 MB. At 2 GB that would be a miss.
 - `serving` [allows a second of lag](../healing/a-lagging-replica-gets-a-second-of-grace.md), so a judge can no longer see the brief lapse that failed the first audit. The replicas log such lag, and in
   the second audit they logged none outside a fault.
 - A group of one rolls back silently if an old mark reappears in its memory just after a wipe. That happened in 3 of 32,000 seeds that wreck such a group.
 - In one simulated run the repair of a small checkpoint [took 27 s](2027-01-05-seeds-with-boots.md), and we do not know why.
-- The proof has [known limits](../../docs/CONVERGENCE.md#known-limits).
+- The proof has [known limits](../../spec/CONVERGENCE.md#known-limits).
 
 ## Not audited
 

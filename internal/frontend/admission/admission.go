@@ -7,7 +7,7 @@
 // waited 300 ms, and a group that serves copies can stay behind for ever. So refusals are final once they have lasted, or are many
 // and no stall explains them. That is an overload. The more is then refused, the shorter is the target. A load that nearly fits has a long one again, and gets in.
 //
-// docs/CONVERGENCE.md argues that a load comes back, and journal/clients/refuse-only-for-a-queue.md has the measurements.
+// spec/CONVERGENCE.md argues that a load comes back, and journal/clients/refuse-only-for-a-queue.md has the measurements.
 package admission
 
 import "time"

@@ -210,7 +210,7 @@ func TestFewCallsAreReadInALongOutage(t *testing.T) {
 	}
 }
 
-// This is the claim of docs/CONVERGENCE.md.
+// This is the claim of spec/CONVERGENCE.md.
 func TestTheLoadComesBackFromAnyState(t *testing.T) {
 	scenes := map[string]scene{}
 	for seed := range uint64(map[bool]int{true: 16, false: 100}[testing.Short()]) {

@@ -11,7 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
 
-// Tests that demand what the promises say, and are expected to fail. See "Known limits" in docs/CONVERGENCE.md.
+// Tests that demand what the promises say, and are expected to fail. See "Known limits" in spec/CONVERGENCE.md.
 
 // Should is Demand for a known bug.
 func (g *stage) Should(so bool, format string, args ...any) {

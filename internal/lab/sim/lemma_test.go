@@ -17,7 +17,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
-// These are states at which the proof in docs/CONVERGENCE.md once failed.
+// These are states at which the proof in spec/CONVERGENCE.md once failed.
 
 // busyGroup returns a group that has worked for a while, and is now at rest.
 func busyGroup(t *testing.T, replicas int, work time.Duration) *Group {
