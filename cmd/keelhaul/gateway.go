@@ -46,7 +46,7 @@ uses one replica at a time, and its clients keep their connections when it chang
 
 Like "keelhaul serve" it is a supervisor and a worker, which SIGTERM or Ctrl-C stops.
 If the group needs TLS, "keelhaul cert issue --gateway-for" makes its keys.`,
-		Example: "  keelhaul gateway --keys keys/gw-12 --listen :2379 --endpoints n1:2379,n2:2379,n3:2379",
+		Example: "  keelhaul gateway --keys keys/gw-12 --listen :2379 --endpoints n1:2379,n2:2389,n3:2399",
 		Args:    cobra.NoArgs,
 		Run: func(*cobra.Command, []string) {
 			supervise("gateway", cmp.Or(given.Listen, filepath.Base(given.Keys)), work)

@@ -16,7 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/timeline"
 )
 
-// The steps are those of docs/OPERATIONS.md. Of three replicas, neither of the
+// The steps are those of deploy/REFERENCE.md. Of three replicas, neither of the
 // others could restart meanwhile without a stall.
 func TestSeatMovesToAnEmptyMachineAtANewAddress(t *testing.T) {
 	group := startGroup(t, 3)

@@ -9,6 +9,6 @@ Those in Python and C went to the reserve. The one in Go went to the old site, a
 And the client took a list before it looked at the stamps that came with it. So the old site, whose answers it refused, could still rewrite its file.
 
 **Fix.** A reserve always names its members. The Go client holds a list back until that connection has given an answer that it accepts, or a watch has shown a current epoch. Python and C did so already.
-The file has no stamp, so a restarted client still takes the old site's answers if the reserve is slow or down. [LIMITS](../../docs/LIMITS.md#a-site-that-a-reserve-has-succeeded) says so.
+The file has no stamp, so a restarted client still takes the old site's answers if the reserve is slow or down. [LIMITS](../../test/CASES.md#a-site-that-a-reserve-has-succeeded) says so.
 
 **Test.** `TestAClientsFileKeepsTheReservesMembers` in `test/controllers`.

@@ -11,4 +11,4 @@ After a lossy epoch, two rival manifests could then each have a majority, though
 
 **Test.** `TestAPledgeThatCannotBeStoredIsNotGiven` in `internal/config`, and the mutant `mb18`.
 
-**Cost.** A change waits until a majority of the voters can write there, and the command names the others. A pledge that is stored and later lost [is still a limit](../../docs/LIMITS.md#a-majority-that-loses-its-data).
+**Cost.** A change waits until a majority of the voters can write there, and the command names the others. A pledge that is stored and later lost [is still a limit](../../test/CASES.md#a-majority-that-loses-its-data).

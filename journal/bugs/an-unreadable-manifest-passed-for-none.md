@@ -13,4 +13,4 @@
 **Cost.** If no replica can read a copy, the group waits for an operator.
 
 **A second tester** made the whole directory unreadable, and emptied the founder's disk. It served alone again. A lone founder now waits then too: `TestALoneFounderWaitsIfItCannotLookForItsManifest`.
-One of several does not, or one rotten directory would keep a replica of an unchanged group out for good. A majority of founders with both faults is like one [restored with its old keys](../../docs/LIMITS.md#lost-data-and-wrong-answers).
+One of several does not, or one rotten directory would keep a replica of an unchanged group out for good. A majority of founders with both faults is like one [restored with its old keys](../../test/CASES.md#lost-data-and-wrong-answers).

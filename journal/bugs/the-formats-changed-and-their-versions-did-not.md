@@ -10,7 +10,7 @@ of a released group under a new group's keys. The released keys were refused wit
 
 **Fix.** Both formats are 2. A replica is `outdated` on its group's files of any other format. It renames another group's
 files of format 1, as it does any other group's. It refuses keys of format 1 with a pointer to
-[the procedure](../../docs/OPERATIONS.md#from-format-1), which was run on real processes, and back again.
+[the procedure](../../deploy/REFERENCE.md#from-format-1), which was run on real processes, and back again.
 
 **Test.** `TestEarlierFormatIsLeftAlone`, `TestAnEarlierGroupsFilesAreSetAside` and `TestEarlierKeysAreRefusedWithAdvice`.
 

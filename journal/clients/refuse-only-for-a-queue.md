@@ -24,7 +24,7 @@ One offers a load under the capacity, and wants no failure from 5 s after the tr
 | the same, on 300 other draws | 3 | 1 | 2 |
 
 We tuned the new rule on the first draws, so the last row is the fair one. In one of its four scenes, two copies of each call just fill the group, and all are answered late.
-In two, clients offer 86% of a group that takes 200 to 280 ms, and 4.5% and 0.05% fail. The fourth is [an open bug](../../docs/LIMITS.md#load-and-thin-links).
+In two, clients offer 86% of a group that takes 200 to 280 ms, and 4.5% and 0.05% fail. The fourth is [an open bug](../../test/CASES.md#load-and-thin-links).
 
 On the rig, nine replicas had one core each, with TLS, 10,000 hasty clients and 20 MB. Their peak was measured at 56,000 to 75,000 ops/s, so the loads were fixed. Each row is a single run, of a build that did not yet time the links or mind the whole wait.
 Cells are thousands of calls a second that were answered within 300 ms, and the percentage of renewals that were. The stall is 5 s at 56,000 ops/s, and its figure the seconds until 99% were prompt.

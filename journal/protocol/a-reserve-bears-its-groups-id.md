@@ -43,7 +43,7 @@ We thought of refusing a restore while the old site still answers. But a site th
 ## Retiring
 
 The order could have been a line in the list of revocations, which spreads by itself. But groups in plain text have no such list, and it would spread by gateways in both directions. It is a file of its own, and the command delivers it.
-An old site cannot wait for that at each start, since it need not know that it has a reserve. So until the order arrives it serves whoever has not met its successor, which [LIMITS](../../docs/LIMITS.md#a-site-that-a-reserve-has-succeeded) admits.
+An old site cannot wait for that at each start, since it need not know that it has a reserve. So until the order arrives it serves whoever has not met its successor, which [LIMITS](../../test/CASES.md#a-site-that-a-reserve-has-succeeded) admits.
 
 ## The upgrade, one machine at a time
 

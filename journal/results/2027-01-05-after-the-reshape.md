@@ -13,7 +13,7 @@ A reboot there is a kill that also deletes the run directory. **No run had a wro
 | `103b8ff` | the seven scenarios with TLS | **Failed on time**, on 163,742 answers: see below |
 
 In `corrupt_supervisors`, 200 places in the memory of four supervisors are overwritten. One supervisor died without a word, and its worker with it. That replica stayed down for
-at least 49 s, while the other eight served. Only [a service manager](../../docs/LIMITS.md#recovery-that-is-late) restarts such a replica, and the witness runs none.
+at least 49 s, while the other eight served. Only [a service manager](../../test/CASES.md#recovery-that-is-late) restarts such a replica, and the witness runs none.
 
 ## Speed
 

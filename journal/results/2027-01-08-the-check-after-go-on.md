@@ -11,7 +11,7 @@ None was run again.
 
 | run | what the judge said | cause |
 | --- | --- | --- |
-| `test/witness`, `power_cut_on_old_disks` | The epoch opened on a state that never was. | **[A known limit](../../docs/LIMITS.md#lost-data-and-wrong-answers), which was announced.** The disks were copied after a kill, with entries that the next leader dropped. One write that was then confirmed at index …833 came back at …733. The scenario can meet this by chance, so it can fail again. |
+| `test/witness`, `power_cut_on_old_disks` | The epoch opened on a state that never was. | **[A known limit](../../test/CASES.md#lost-data-and-wrong-answers), which was announced.** The disks were copied after a kill, with entries that the next leader dropped. One write that was then confirmed at index …833 came back at …733. The scenario can meet this by chance, so it can fail again. |
 | The same run, `power_cut_three_dead` | The epoch opened without a key. | The judge. A deletion was the old epoch's last revision, and watches delivered it after the new epoch's first reply. The judge now counts it, and the same record then passes this case. Nobody else has read that change. |
 | `torture chaos` on six replicas, seed 27602278 | Watches ran on into a later epoch, 1,270 times. | The judge, which is **not mended.** It demands that a watch ends at a roll call if a majority was corrupt, where the rule ends only those that saw the gap. All 1,270 are events after two roll calls. None of those watches had an event from the gap, and none missed or repeated a confirmed write. |
 

@@ -49,7 +49,7 @@ Each showed at least twice, and not without its trigger. The causes come from re
 
 - In the first seconds after a blackout, `go-on` calls a replica that waits for its volume "up, so not dead". It works once the group is in doubt.
 - Ctrl-C while the first `up` makes its group leaves a directory that the next `up` cannot start.
-- Two of the three resets with volumes were on five seats, and were not traced. [LIMITS](../../docs/LIMITS.md#recovery-that-is-late) has the case on three.
+- Two of the three resets with volumes were on five seats, and were not traced. [LIMITS](../../test/CASES.md#recovery-that-is-late) has the case on three.
 - One read was answered, and its value not recorded, just before a doubt, with one old disk and one vanished volume. Four repeats gave no stale read.
 - `cert revoke r3`, which its help calls safe to run again, then shuts out the replacement for r3.
 - The help still promises more than LIMITS for tokens, for a lock's steps and for `cert confirm`.

@@ -30,7 +30,7 @@ Some calls went through a gateway.
 | three, with one's memory and files corrupted 11 times | 1,150,987 | 5,215 | 0 |
 | one, with 5,284 notices of progress, of which none came before an event that it covered | 1,015,256 | 4,398 | 0 |
 
-In the first three, the mirror restored to the last state. Backups from those runs restored to the state of their revision, wherever a read of that revision was not refused for [its tombstones](../../docs/LIMITS.md#clients).
+In the first three, the mirror restored to the last state. Backups from those runs restored to the state of their revision, wherever a read of that revision was not refused for [its tombstones](../../test/CASES.md#clients).
 
 **Faults during the slices** of 150,000 keys and a lease of 60,000, with one key written again: a blackout, a restore, ballots near 2^64 on all replicas, forged chunks on all, scribbled files on all, and a wiped disk.
 Each time all replicas had just the right keys. So did cuts of a mirror that was restarted or begun during the slices.

@@ -5,7 +5,7 @@
 ## Found
 
 - **In the model, a group that takes 135 to 170 ms by itself never left an overload,** and served 28 to 95% of a load that it could bear. Two runs of a real gateway on such a path did not show it.
-- **A write that takes over a second to cross a gateway's link always times out:** 30 KB at 128 kbit/s, and 300 KB at 1 Mbit/s. A replica took one that needed 10 s. That is [open](../../docs/LIMITS.md#load-and-thin-links).
+- **A write that takes over a second to cross a gateway's link always times out:** 30 KB at 128 kbit/s, and 300 KB at 1 Mbit/s. A replica took one that needed 10 s. That is [open](../../test/CASES.md#load-and-thin-links).
 - After its replica was stopped for 1.5 s, 99 of 200 waiting puts in JSON were refused as not executed. `00e228b` served them all. That is the rule: they had waited a second. clientv3 saw no error.
 
 ## Held

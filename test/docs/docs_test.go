@@ -42,7 +42,8 @@ func TestDocumentsCiteCodeThatExists(t *testing.T) {
 		}
 		return false
 	}
-	for _, document := range append(documents, root+"/README.md", root+"/spec/CONVERGENCE.md", root+"/internal/README.md") {
+	for _, document := range append(documents, root+"/README.md", root+"/spec/CONVERGENCE.md", root+"/internal/README.md",
+		root+"/test/CASES.md", root+"/deploy/REFERENCE.md") {
 		text := read(t, document)
 		for _, cited := range citation.FindAllStringSubmatch(text, -1) {
 			if !has("/"+cited[1], "package") {
@@ -71,12 +72,12 @@ func read(t *testing.T, path string) string {
 }
 
 func TestEveryKnownBugIsAmongTheLimits(t *testing.T) {
-	limits, known := read(t, root+"/docs/LIMITS.md"), regexp.MustCompile(`(?m)^func (TestKnownBug\w+)`)
+	limits, known := read(t, root+"/test/CASES.md"), regexp.MustCompile(`(?m)^func (TestKnownBug\w+)`)
 	err := filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
 		if strings.HasSuffix(path, "_test.go") {
 			for _, found := range known.FindAllStringSubmatch(read(t, path), -1) {
 				if !strings.Contains(limits, "`"+found[1]+"`") {
-					t.Errorf("docs/LIMITS.md lacks %s", found[1])
+					t.Errorf("test/CASES.md lacks %s", found[1])
 				}
 			}
 		}

@@ -1,4 +1,4 @@
-// Package knownbug marks a test as expected to fail. Each such test is named in docs/LIMITS.md.
+// Package knownbug marks a test as expected to fail. Each such test is named in test/CASES.md.
 //
 // The test really runs. It checks the right behaviour, and passes what it found wrong, or nil, to
 // [Shows] or [MayShow]. If it cannot set its case up, it fails as any test does. An error that
@@ -23,7 +23,7 @@ func Only(t testing.TB, err error, symptom string) error {
 func Shows(t testing.TB, wrong error) {
 	t.Helper()
 	if wrong == nil {
-		t.Error("this known bug is gone: make its test an ordinary one, and take it out of docs/LIMITS.md")
+		t.Error("this known bug is gone: make its test an ordinary one, and take it out of test/CASES.md")
 		return
 	}
 	t.Log("expected failure:", wrong)
