@@ -43,7 +43,7 @@ func TestDocumentsCiteCodeThatExists(t *testing.T) {
 		return false
 	}
 	for _, document := range append(documents, root+"/README.md", root+"/spec/CONVERGENCE.md", root+"/internal/README.md",
-		root+"/test/CASES.md", root+"/deploy/REFERENCE.md") {
+		root+"/test/CASES.md", root+"/deploy/REFERENCE.md", root+"/api/DETAILS.md") {
 		text := read(t, document)
 		for _, cited := range citation.FindAllStringSubmatch(text, -1) {
 			if !has("/"+cited[1], "package") {

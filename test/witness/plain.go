@@ -155,7 +155,7 @@ func deliverLines(next func() (plainReply, error), deliver func(Stamp, []Event))
 	}
 }
 
-// httpDoor checks the digests and the lines' checksums, as docs/HTTP.md describes them.
+// httpDoor checks the digests and the lines' checksums, as docs/HTTP.md and api/DETAILS.md describe them.
 func httpDoor(replica int, g *gateway) *door {
 	digest := func(body []byte) (header, short string) {
 		sum := sha256.Sum256(body)

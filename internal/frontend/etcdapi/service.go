@@ -3,7 +3,7 @@
 // etcd's types stop here. Each request is translated to keelhaul.v1 and wrapped,
 // and the state machine decides everything about it, its errors included. Every
 // reply comes through the backend, even one that needs no data, so its epoch
-// and index never fall for any client. docs/ETCD.md lists what differs from etcd.
+// and index never fall for any client. docs/ETCD.md and api/DETAILS.md list what differs from etcd.
 package etcdapi
 
 import (
