@@ -71,6 +71,7 @@ Three pages sum up the runs until `ad3443f`: [the 77 promises](2027-01-07-the-77
 | 2027-01-04 | [Flipped bits, and injections into memory](2027-01-04-flipped-bits-and-injections.md) | `93c621c` | No wrong answer, and nothing stayed stuck |
 | 2027-01-04 | [An hour of random faults](2027-01-04-an-hour-of-faults.md) | `40fcb6f` | **Four of 89 faults took over 30 s** |
 | | **Performance** | | |
+| 2027-01-10 | [Figures of earlier builds](2027-01-10-figures-of-earlier-builds.md) | `29265a2` and later | The last figures on healing, wear, mirrors and each kind of request; **many targets were missed** |
 | 2027-01-08 | [The main job, before and after the five rules](2027-01-08-the-main-job-after-the-five-rules.md) | `776f9d9` | None failed at 50,000 ops/s without caps, and no cost showed |
 | 2027-01-05 | [Against etcd and the baseline](2027-01-05-against-etcd.md) | `1dc636c`, `2cc31eb` | About six times etcd on `grid`. **Five targets were missed** |
 | 2027-01-04 | [On nine machines, with and without faults](2027-01-04-speed-on-nine-machines.md) | `2ac3258` to `abd84cb` | **The target for the p99 was missed** |

@@ -28,7 +28,7 @@ In three pairs of whole runs, the blocks were no quicker than the code without t
 
 **Choice.** Only the base64, in both APIs that speak JSON. By itself it takes 4 µs for 50 KB in place of 61, and a large reply is encoded twice. Its tables are made for each value, so they need no guard against rot.
 The rest of HTTP's excess is net/http, and the SHA-256 of `Content-Digest`, which is 15% of a large get. Adds on one counter ran at 98% of the rate of separate Go clients, and 59% of a shared one's.
-A crowded machine flatters these ratios, since it raises the cost of rounds for every API. [PERFORMANCE.md](../../docs/PERFORMANCE.md#interfaces) has the current ones.
+A crowded machine flatters these ratios, since it raises the cost of rounds for every API. [PERFORMANCE.md](../results/2027-01-10-figures-of-earlier-builds.md#interfaces) has the current ones.
 
 **The scan stays slower.** Since `ad3443f`, each read runs twice, so that a bit that flips under it cannot reach the client (`kv/reread.go`). The second run is 27% of the replica's time in a long scan.
 

@@ -62,7 +62,7 @@ func metric(address, name string) float64 {
 	return 0
 }
 
-// BenchmarkALostRegion prints the figures of docs/MIRROR.md. Run it with -benchtime 1x.
+// BenchmarkALostRegion prints a mirror's lag, and the time of a restore. Run it with -benchtime 1x.
 func BenchmarkALostRegion(b *testing.B) {
 	options := cluster.Options{Binary: must(cluster.Build(b.TempDir())), Replicas: *replicas, Caps: cluster.Caps{RoundTrip: 10 * time.Millisecond}}
 	north := start(b, options)
