@@ -9,6 +9,7 @@ Three pages sum up the runs until `ad3443f`: [the 77 promises](2027-01-07-the-77
 | date | page | commit | outcome |
 | --- | --- | --- | --- |
 | | **The promises** | | |
+| 2027-01-09 | [The 134 promises](2027-01-09-the-134-promises.md) | `3aab954` | 106 held, **24 were broken,** and 4 were not checked |
 | 2027-01-10 | [Attempts on stale copies, guests and watches](2027-01-10-attempts-on-stale-copies-guests-and-watches.md) | `5b4cda74` | **Three ways to lose writes by volumes, one of them new;** two ways to disturb a lock |
 | 2027-01-10 | [Attempts on locks in the state machine](2027-01-10-attempts-on-locks-in-the-state-machine.md) | `c833b90f` | One holder in 4,392 holds; **three regressions, of which two could block a lock** |
 | 2027-01-10 | [Attempts on signed mirrors, room and reserves](2027-01-10-attempts-on-signed-mirrors-room-and-reserves.md) | `9fe1beed` | **A restore by a name of two sites replaced the wrong one;** six smaller finds |
